@@ -12,7 +12,7 @@ An intent commits before its call is sent, so one of the cluster's own rows that
 | While | The shard refuses |
 | --- | --- |
 | The first 2.5 s | Nothing, but all requests wait |
-| A feed is still unread | Every caller's request, and splits: see `LossScreen` |
+| A feed is still unread | Splits, and every request but [those of checkouts at other gateways](slow-feed-holds-all-payouts-after-restart.md): see `LossScreen` |
 | Any shard has a proved loss | New refunds and payouts, and reads of balances and of unknown ids |
 | It has one itself | Everything but the checkouts that [can safely be repeats](repeat-after-rollback-charges-twice.md) and are final or new |
 
@@ -31,6 +31,6 @@ Two narrower fixes were weighed and not built. A file's birth time would show a 
 
 Two more gaps were found by reading: [open payments](old-copies-finish-open-payments.md) and [a retired gateway](retired-feed-is-skipped-after-a-restart.md).
 
-**Cost.** After most of a shard's nodes restart, requests wait up to 2.5 s longer. While any gateway's feed is down after that, the shard serves nobody. A row that another program makes under the cluster's references, just then, stops refunds and payouts until an operator accepts it.
+**Cost.** After most of a shard's nodes restart, requests wait up to 2.5 s longer. While a gateway's feed is down after that, the shard serves only other gateways' checkouts. A row that another program makes under the cluster's references, just then, stops refunds and payouts until an operator accepts it.
 
 **Test.** `RolledBackTest`, `OpenOutagesTest.andOnOneThatNoPeerDoes` and the suite `forced-loss`. `RolledBackTest.norAHoldThatLeftNoRow` is expected to fail.

@@ -9,3 +9,5 @@ plant restored-order-stays-put restored-failover checkout/GatewayMoves 'steps.ga
 plant restore-searches-one-gateway restored-failover gateway/EveryGateway 'entry.state() != GatewayEntry.State.CLOSED' 'entry.place() == 0'
 plant clearing-all-at-first two-gateways journal/GatewayFunds 'accounts.get(place)' 'accounts.get(0)'
 plant restore-forgets-abandoned-hold restored-failover checkout/GatewayMoves 'steps.abandoned.with(found.abandoned())' steps.abandoned
+plant order-beside-unread-feed dead-gateway leader/ClearedCheckouts '.allMatch(continuity::hasMatched)' '.anyMatch(continuity::hasMatched)'
+plant checkout-of-unread-feed dead-gateway leader/ClearedCheckouts 'continuity.hasMatched(roster.get().placeOf(checkout.gateway(), id))' true

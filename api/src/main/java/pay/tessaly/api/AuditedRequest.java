@@ -12,10 +12,38 @@ import tools.jackson.databind.node.ObjectNode;
 final class AuditedRequest {
     /** The log is kept for ever and sent to webhooks. So it leaves out any field that isn't known to hold no secret, as a URL may. */
     private static final Set<String> KEPT = Set.of(
-            "amount", "bytes", "count", "credit", "currency", "debit", "direction", "disputed", "every_s", "expires_at",
-            "fee", "first_at", "gateway", "key_ttl_s", "max_amount", "minimum", "name", "names", "note", "overlap_s",
-            "payout_rate", "platform_share", "profile", "rate", "reason", "refund_rate", "resolution", "scope", "state",
-            "tax", "types", "wait");
+            "amount",
+            "bytes",
+            "count",
+            "credit",
+            "currency",
+            "debit",
+            "direction",
+            "disputed",
+            "every_s",
+            "expires_at",
+            "fee",
+            "first_at",
+            "gateway",
+            "key_ttl_s",
+            "max_amount",
+            "minimum",
+            "name",
+            "names",
+            "note",
+            "overlap_s",
+            "payout_rate",
+            "platform_share",
+            "profile",
+            "rate",
+            "reason",
+            "refund_rate",
+            "resolution",
+            "scope",
+            "state",
+            "tax",
+            "types",
+            "wait");
 
     private static final int MAX_BODY_CHARS = 8000;
 

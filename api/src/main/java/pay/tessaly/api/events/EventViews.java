@@ -2,17 +2,14 @@ package pay.tessaly.api.events;
 
 import static java.util.Objects.requireNonNull;
 
-import pay.tessaly.money.saga.TimeSeries;
-import pay.tessaly.money.saga.Act;
-import pay.tessaly.api.finance.AuditFeed;
-import pay.tessaly.api.finance.HoldRoutes;
-import pay.tessaly.money.finance.Hold;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import pay.tessaly.api.FundingJson;
 import pay.tessaly.api.LegView;
 import pay.tessaly.api.Scope;
 import pay.tessaly.api.Views;
+import pay.tessaly.api.finance.AuditFeed;
+import pay.tessaly.api.finance.HoldRoutes;
 import pay.tessaly.api.finance.PendingRoutes;
 import pay.tessaly.api.finance.RunRoutes;
 import pay.tessaly.api.reconcile.BreakRoutes;
@@ -31,13 +28,16 @@ import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.EndedLeg;
 import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.finance.Finance;
+import pay.tessaly.money.finance.Hold;
 import pay.tessaly.money.finance.Run;
 import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.pending.Funds;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.LateFact;
+import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.Stored;
+import pay.tessaly.money.saga.TimeSeries;
 
 /** Events, as the feed and the webhooks show them. */
 public final class EventViews {
@@ -169,7 +169,8 @@ public final class EventViews {
                 long atMs = TimeSeries.timeIn(in);
                 Act act = Act.read(in);
                 // Each shard numbers its own records, and a restored one uses the lost numbers again.
-                String subject = String.join(" ", key, Long.toString(atMs), act.type(), act.checkout(), act.seller(), act.id());
+                String subject =
+                        String.join(" ", key, Long.toString(atMs), act.type(), act.checkout(), act.seller(), act.id());
                 yield new Event.View(EventTypes.AUDITED, subject, atMs, json -> {
                     AuditFeed.view(act, atMs, json.writeObjectPropertyStart("record"));
                     json.writeEndObject();

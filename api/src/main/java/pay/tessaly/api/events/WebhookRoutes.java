@@ -95,8 +95,10 @@ public record WebhookRoutes(Seal seal) {
             sealed = seal.close(secret(body));
         }
         // Its receiver may not expect the types that came after it.
-        List<String> types =
-                !body.has("types") && List.of(EventTypes.BEFORE_0_5, EventTypes.BEFORE_0_7).contains(known.types()) ? known.types() : fresh.types();
+        List<String> types = !body.has("types")
+                        && List.of(EventTypes.BEFORE_0_5, EventTypes.BEFORE_0_7).contains(known.types())
+                ? known.types()
+                : fresh.types();
         Webhook next = new Webhook(fresh.id(), fresh.url(), types, sealed, known.createdAtMs(), known.starts());
         Map<String, String> changes = new TreeMap<>(WebhookSuspension.onMove(known, next, placement));
         changes.put(Webhook.settingName(next.id()), next.settingValue());

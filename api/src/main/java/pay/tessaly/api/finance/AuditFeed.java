@@ -78,7 +78,10 @@ public final class AuditFeed {
                     json,
                     "events",
                     shown,
-                    each -> view(each.line.act(), each.line.atMs(), json.writeStringProperty("id", "a" + each.shard + '-' + each.line.end())));
+                    each -> view(
+                            each.line.act(),
+                            each.line.atMs(),
+                            json.writeStringProperty("id", "a" + each.shard + '-' + each.line.end())));
             json.writeStringProperty("next", new Cursor(0, ends).text(exchange.placement()))
                     .writeBooleanProperty("more", shown.size() < read.size() || unreadFromMs != Long.MAX_VALUE);
         });

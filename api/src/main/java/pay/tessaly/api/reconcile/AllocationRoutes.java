@@ -67,7 +67,11 @@ public final class AllocationRoutes {
                     || (disputed > 0 && RecoveryStage.hasOutwaited(exchange.placement()));
             exchange.write(
                     ownerOf(fact, exchange),
-                    Requesters.signWithRequest(exchange, wasLost ? new RestorationCommand.Reallocate(asked, disputed) : new CheckoutCommand.Allocate(asked)),
+                    Requesters.signWithRequest(
+                            exchange,
+                            wasLost
+                                    ? new RestorationCommand.Reallocate(asked, disputed)
+                                    : new CheckoutCommand.Allocate(asked)),
                     _ -> showOncePosted(exchange, fact, POLLS));
         });
     }

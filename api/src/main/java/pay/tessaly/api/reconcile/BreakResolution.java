@@ -112,10 +112,11 @@ final class BreakResolution {
         ReconcileCommand command = direction == null
                 ? new ReconcileCommand.Resolve(id.number(), keyName, how, note, version)
                 : new ReconcileCommand.ResolveUnknown(id.number(), keyName, how, note, direction, currency, amount);
-        exchange.write(id.shard(), Requesters.signWithRequest(exchange, PartTag.RECONCILIATION.address(command)), answer -> {
-            requireResolvedAsAsked(Break.read(answer));
-            BreakRoutes.show(exchange, id, MAX_POSTING_POLLS);
-        });
+        exchange.write(
+                id.shard(), Requesters.signWithRequest(exchange, PartTag.RECONCILIATION.address(command)), answer -> {
+                    requireResolvedAsAsked(Break.read(answer));
+                    BreakRoutes.show(exchange, id, MAX_POSTING_POLLS);
+                });
     }
 
     private void requireResolvedAsAsked(Break now) {

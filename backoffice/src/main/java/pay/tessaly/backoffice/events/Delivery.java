@@ -226,7 +226,9 @@ public final class Delivery {
         }
         for (Event event : page.events()) {
             Attempt attempt = new Attempt(positions.remove(), views.apply(event), lane, 0);
-            if (webhook.types().contains(attempt.event.type()) && !event.setsUp(webhook) && open.add(attempt.position)) {
+            if (webhook.types().contains(attempt.event.type())
+                    && !event.setsUp(webhook)
+                    && open.add(attempt.position)) {
                 (lane == Lane.NEW ? unsentNew : unsentBacklog).add(attempt);
             }
         }

@@ -2,9 +2,6 @@ package pay.tessaly.backoffice.events;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import pay.tessaly.money.saga.TimeSeries;
-import pay.tessaly.money.saga.Act;
-import pay.tessaly.money.part.AuditLog;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -19,9 +16,12 @@ import pay.tessaly.engine.gateway.GatewaySettings;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.money.finance.Finance;
+import pay.tessaly.money.part.AuditLog;
 import pay.tessaly.money.reconcile.LateFact;
+import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.FinishTime;
 import pay.tessaly.money.saga.Stored;
+import pay.tessaly.money.saga.TimeSeries;
 
 /** One outcome, as its record in the history. */
 public record Event(int kind, String key, byte[] value) implements Encodable {
@@ -67,7 +67,10 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
                 true;
             case Stored.CHALLENGE_STEP, Stored.RELEASE_EVENT, Stored.NEW_HOLD -> true;
             case Stored.ACT -> AuditLog.isEvent(item.value().fork());
-            case Stored.FILED -> Finance.isAdjustment(item.key()) || Finance.isFinishedRun(item.key()) || Finance.isHoldEvent(item.key());
+            case Stored.FILED ->
+                Finance.isAdjustment(item.key())
+                        || Finance.isFinishedRun(item.key())
+                        || Finance.isHoldEvent(item.key());
             case Stored.LATE_FACT -> !typeOf(LateFact.read(item.value().fork())).isEmpty();
             default -> false;
         };

@@ -1,8 +1,8 @@
 package pay.tessaly.backoffice.events;
 
-import pay.tessaly.base.FeatureLevel;
 import java.util.List;
 import java.util.stream.Stream;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.saga.Stored;
 
 /** The types of event, and the kinds of record that give them. */

@@ -21,6 +21,15 @@ final class FeedCursor {
 
     long roundCoversMs = Matching.NEVER;
 
+    /** How far a shard in doubt has checked the feed without taking its rows, and the time at which that was all of it. */
+    long checkedSeq;
+
+    long checkedMs = Matching.NEVER;
+
+    /** False once the feed turns out not to be the one that {@link #takenSeq} is in, or can't be read. */
+    boolean mayCheckAhead = true;
+
+    long proposedSeenSeq;
     long dueMs = Long.MIN_VALUE;
     String problem = "";
 

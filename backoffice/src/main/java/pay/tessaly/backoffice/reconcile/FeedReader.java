@@ -44,6 +44,7 @@ final class FeedReader {
     private static final long UNUSED_PAGE_MS = 15_000;
 
     private static final int MAX_PAGES_AHEAD = 64;
+    private static final int HURRIED_PAGES_AHEAD = 8;
 
     /**
      * Shards that are far apart, as after a failover, would otherwise ask for more pages than the gateway can answer in
@@ -155,6 +156,17 @@ final class FeedReader {
     }
 
     /**
+     * After a restart, requests wait for the feed's end, and each round trip counts. So a long feed is read several pages ahead from the start,
+     * and beside its first row, which says whether it is still the one that was saved.
+     */
+    void hurry(long afterSeq) {
+        if (feed == null && !witnessFeed.isEmpty() && problem.isEmpty() && afterSeq >= PAGE_ROWS) {
+            pagesAhead = HURRIED_PAGES_AHEAD;
+            readAhead(afterSeq, reactor.loop().nowMs());
+        }
+    }
+
+    /**
      * Carries a position on over the rows that it has, and starts to read further. Every reader's pages end at the same
      * rows and its chunks don't, so only a position at a page's end can be carried on again.
      *
@@ -213,13 +225,17 @@ final class FeedReader {
         } while (seq == page.fullSeq && wantsMore.getAsBoolean());
         page.isReached = true;
         page.probeIfDue();
+        readAhead(seq, nowMs);
+        return page;
+    }
+
+    private void readAhead(long seq, long nowMs) {
         for (int ahead = 0; ahead < pagesAhead; ahead++) {
             wantedPages.add(seq / PAGE_ROWS + ahead);
         }
         while (pagesInFlight < MAX_PAGES_IN_FLIGHT && !wantedPages.isEmpty()) {
             fill(page(wantedPages.removeFirst()), nowMs);
         }
-        return page;
     }
 
     /** A gateway that starts its feed anew, as the simulator does, counts from 1 again. Its first row tells. */
@@ -285,7 +301,9 @@ final class FeedReader {
                 }
                 return;
             }
-            forgetPages();
+            if (feed != null || !first.equals(witnessFeed)) {
+                forgetPages();
+            }
         }
         witness = first.equals(witnessFeed) ? witness : "";
         witnessFeed = first;

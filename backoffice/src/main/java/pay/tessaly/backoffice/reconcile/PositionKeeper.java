@@ -38,9 +38,10 @@ final class PositionKeeper {
         return reader.isWitnessedBy(committed.get()) ? rows : FeedBatch.none(afterSeq, rows.problem());
     }
 
-    void tick(long nowMs) {
+    /** @param yields whether requests are waiting for the feed's end. The sum starts some seconds earlier, and would hold that up */
+    void tick(long nowMs, boolean yields) {
         boolean holdsRows = !reader.isWitnessedBy(saved);
-        if (holdsRows || nowMs >= followDueMs) {
+        if (holdsRows || (nowMs >= followDueMs && !yields)) {
             followDueMs = nowMs + FOLLOW_MS;
             current();
         }

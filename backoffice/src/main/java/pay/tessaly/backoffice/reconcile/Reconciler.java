@@ -25,6 +25,7 @@ import pay.tessaly.engine.admission.BackgroundPace;
 import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.engine.part.Duty;
@@ -113,7 +114,7 @@ final class Reconciler implements Duty {
         rollback = new RollbackCheck(
                 leader,
                 reactor.loop(),
-                state.books(),
+                state,
                 references,
                 () -> leader.gate().isStandby()
                         || RecoveryStage.of(reactor.view().placement()) != RecoveryStage.LIVE,
@@ -155,10 +156,11 @@ final class Reconciler implements Duty {
     }
 
     private FeedReader reader(int gateway) {
-        return readers.computeIfAbsent(
-                gateway,
-                _ -> new FeedReader(
-                        reactor, new RepeatedReads(context.feeds().get(gateway), reactor.loop()), context.sorter()));
+        return readers.computeIfAbsent(gateway, _ -> {
+            Settlements feed = context.feeds().get(gateway);
+            feed.hurryWhile(() -> rollback.isAwaited(gateway));
+            return new FeedReader(reactor, new RepeatedReads(feed, reactor.loop()), context.sorter());
+        });
     }
 
     private FeedSource source(int gateway) {
@@ -194,6 +196,7 @@ final class Reconciler implements Duty {
     public void tick() {
         followSplits();
         followRoster();
+        reportComparison();
         relays.values().forEach(FeedRelay::tick);
         if (awaitsSeries() || !pace.takeStep()) {
             return;
@@ -223,9 +226,10 @@ final class Reconciler implements Duty {
             });
         }
         commit(nowMs);
+        rollback.saveSeen(matching.cursors(), this::propose);
         courier.tick();
         if (state.books().level().atLeast(FeatureLevel.V0_3)) {
-            positions.values().forEach(keeper -> keeper.tick(nowMs));
+            positions.forEach((gateway, keeper) -> keeper.tick(nowMs, rollback.isAwaited(gateway)));
         }
         positions.keySet().forEach(this::reread);
     }
@@ -288,18 +292,17 @@ final class Reconciler implements Duty {
         long afterSeq = rollback.readsAfter(cursor);
         Consumer<@Nullable FeedBatch> take = batch -> {
             long nowMs = reactor.loop().nowMs();
-            cursor.dueMs = nowMs + rollback.adjust(FeedSource.pauseMs(batch, afterSeq));
+            cursor.dueMs = nowMs + rollback.adjust(FeedSource.pauseMs(batch, afterSeq), cursor);
             FeedSlice slice = batch == null ? null : batch.sliceOf(self);
             if (slice != null
                     && (isKnown(cursor.gateway) || !leader.continuity().isWatched())
-                    && rollback.passes(cursor, slice, () -> context.feeds().get(cursor.gateway))
-                    && afterSeq == cursor.fetchedSeq) {
-                cursor.problem = slice.problem();
-                matching.take(cursor, slice, askedMs, nowMs);
-                if (!cursor.problem.isEmpty() && mayGoWithout(cursor.gateway)) {
-                    cursor.completeMs = Math.max(cursor.completeMs, askedMs);
+                    && rollback.passes(cursor, slice, () -> context.feeds().get(cursor.gateway))) {
+                if (afterSeq == cursor.fetchedSeq) {
+                    take(cursor, slice, askedMs);
+                } else {
+                    rollback.onCheckedAhead(cursor, slice, askedMs);
                 }
-                rollback.onTaken(matching.cursors());
+                reportComparison();
             }
         };
         // A relay gets its own rows with its subtree's.
@@ -313,6 +316,14 @@ final class Reconciler implements Duty {
         }
     }
 
+    private void take(FeedCursor cursor, FeedSlice slice, long askedMs) {
+        cursor.problem = slice.problem();
+        matching.take(cursor, slice, askedMs, reactor.loop().nowMs());
+        if (!cursor.problem.isEmpty() && mayGoWithout(cursor.gateway)) {
+            cursor.completeMs = Math.max(cursor.completeMs, askedMs);
+        }
+    }
+
     /**
      * A retired gateway's provider may have closed the account, and that must not stop the books for good. But its feed may be the only
      * one to show a loss, so a shard in doubt needs an operator's word for that.
@@ -321,12 +332,19 @@ final class Reconciler implements Duty {
         return leader.continuity().isAssured() ? roster().isRetired(gateway) : roster().isClosed(gateway);
     }
 
+    private void reportComparison() {
+        rollback.report(matching.cursors(), place -> roster().nameAt(place));
+    }
+
     private boolean isKnown(int gateway) {
         return gateway < context.feeds().size();
     }
 
     private FeedBatch readRows(int gateway, IntPredicate shards, long afterSeq) {
         PositionKeeper keeper = positions.get(gateway);
+        if (keeper != null && rollback.isAwaited(gateway)) {
+            reader(gateway).hurry(afterSeq);
+        }
         return keeper == null
                 ? FeedBatch.none(afterSeq, "a node has yet to hear of this gateway")
                 : keeper.batch(shards, afterSeq);
@@ -413,6 +431,7 @@ final class Reconciler implements Duty {
                     ReconcileCommand.TickRows _,
                     ReconcileCommand.TellGatewaysApart _,
                     ReconcileCommand.PairResolved _,
+                    ReconcileCommand.SaveSeen _,
                     ReconcileCommand.StartSeries _ ->
                 throw new MalformedException("only a shard's leader mends its books");
             case ReconcileCommand.Advance _, ReconcileCommand.SavePosition _ -> null;

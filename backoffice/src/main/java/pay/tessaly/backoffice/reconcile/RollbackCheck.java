@@ -9,9 +9,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import pay.tessaly.base.Evicted;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.raft.Consensus;
 import pay.tessaly.cluster.statemachine.Continuity;
@@ -19,7 +22,14 @@ import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.money.reconcile.Books;
+import pay.tessaly.money.reconcile.Breaks;
+import pay.tessaly.money.reconcile.FeedPositions;
 import pay.tessaly.money.reconcile.Movement;
+import pay.tessaly.money.reconcile.Position;
+import pay.tessaly.money.reconcile.ReconcileCommand;
+import pay.tessaly.money.reconcile.Reconciliation;
+import pay.tessaly.money.reconcile.Sums;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 
 /**
@@ -34,12 +44,17 @@ final class RollbackCheck {
     /** So few may be an adapter's mistakes, and count only if the gateway shows their operations. */
     private static final int FEW_ROWS = 3;
 
+    /** About a page of the feed, which is what a restart can be spared. */
+    private static final int SEEN_EVERY_ROWS = 10_000;
+
     private static final int DENIALS = 3;
 
     private final Continuity continuity;
     private final Leader leader;
     private final Loop loop;
     private final Books books;
+    private final Breaks breaks;
+    private final FeedPositions seen;
     private final References references;
     private final BooleanSupplier expectsLostRows;
 
@@ -61,14 +76,16 @@ final class RollbackCheck {
     RollbackCheck(
             Leader leader,
             Loop loop,
-            Books books,
+            Reconciliation state,
             References references,
             BooleanSupplier expectsLostRows,
             LongPredicate keysLastSince) {
         this.leader = leader;
         continuity = leader.continuity();
         this.loop = loop;
-        this.books = books;
+        books = state.books();
+        breaks = state.breaks();
+        seen = state.seen();
         this.references = references;
         this.expectsLostRows = expectsLostRows;
         continuity.allowRepeats(id -> hasReadLoss
@@ -76,7 +93,7 @@ final class RollbackCheck {
                 && !undone.contains(id)
                 && keysLastSince.test(continuity.lostSinceMs()));
         if (expectsLostRows.getAsBoolean()) {
-            continuity.onMatched(Long.MAX_VALUE);
+            continuity.onCompared(List.of());
         }
     }
 
@@ -85,7 +102,7 @@ final class RollbackCheck {
         List<Settlements.Row> suspects = new ArrayList<>();
         if (continuity.isWatched() && !expectsLostRows.getAsBoolean()) {
             new PackedRows(PackedRows.after(cursor.takenSeq, slice.rows()))
-                    .forEach(entry -> Evicted.interrupts(() -> check(entry.unpack(), suspects)));
+                    .forEach(entry -> Evicted.interrupts(() -> check(entry.unpack(), cursor.gateway, suspects)));
         }
         if (!suspects.isEmpty() && !continuity.isBroken() && !hasLedSinceReading(suspects.getLast())) {
             return false;
@@ -108,14 +125,48 @@ final class RollbackCheck {
         return loop.nowMs() - readMs >= Consensus.LEASE_MS && leader.holdsLeaseForNewWork();
     }
 
-    /** A broken shard takes no rows, but reads on to learn what it has lost. Only with one gateway can it use that. */
+    /**
+     * A broken shard takes no rows, but reads on to learn what it has lost. Only with one gateway can it use that. A shard in doubt first
+     * checks the rows that it never took, since getting its waiting rows back takes seconds after a busy sale, and proves nothing.
+     */
     long readsAfter(FeedCursor cursor) {
-        return continuity.isBroken() && cursor.gateway == 0
-                ? Math.max(lossReadUpTo, cursor.fetchedSeq)
+        if (continuity.isBroken()) {
+            return cursor.gateway == 0 ? Math.max(lossReadUpTo, cursor.fetchedSeq) : cursor.fetchedSeq;
+        }
+        return isAwaited(cursor.gateway) && cursor.mayCheckAhead
+                ? Math.max(Math.max(cursor.checkedSeq, cursor.takenSeq), seenUpTo(cursor))
                 : cursor.fetchedSeq;
     }
 
-    private void check(Settlements.Row row, List<Settlements.Row> suspects) {
+    private long seenUpTo(FeedCursor cursor) {
+        Position saved = seen.of(cursor.gateway);
+        return saved.feed().equals(cursor.feed) ? saved.seq() : 0;
+    }
+
+    void saveSeen(List<FeedCursor> cursors, Consumer<ReconcileCommand> propose) {
+        for (FeedCursor cursor : cursors) {
+            if (cursor.takenSeq >= cursor.proposedSeenSeq + SEEN_EVERY_ROWS
+                    && continuity.isAssured()
+                    && books.level().atLeast(FeatureLevel.V0_7)) {
+                cursor.proposedSeenSeq = cursor.takenSeq;
+                propose.accept(new ReconcileCommand.SaveSeen(
+                        cursor.gateway, Position.atStartOf(cursor.feed).plus(cursor.takenSeq, new Sums())));
+            }
+        }
+    }
+
+    /** Takes a slice that has passed, and that lies ahead of the rows that the shard has fetched. */
+    void onCheckedAhead(FeedCursor cursor, FeedSlice slice, long askedMs) {
+        boolean isAtEnd = slice.endAgeMs() != FeedSlice.NOT_AT_END;
+        if (slice.feed().equals(cursor.feed)) {
+            cursor.checkedSeq = Math.max(cursor.checkedSeq, slice.lastSeq());
+            cursor.checkedMs = isAtEnd ? askedMs - slice.endAgeMs() : cursor.checkedMs;
+        }
+        cursor.mayCheckAhead &= slice.problem().isEmpty()
+                && (slice.feed().equals(cursor.feed) || (slice.feed().isEmpty() && !isAtEnd));
+    }
+
+    private void check(Settlements.Row row, int gateway, List<Settlements.Row> suspects) {
         OperationRef ref = references.parse(row.reference());
         if (ref != null
                 && books.ownership().owns(ref.owner())
@@ -128,9 +179,17 @@ final class RollbackCheck {
                 && books.ownership().owns(ref.owner())
                 && suspects.size() <= FEW_ROWS
                 && disowned.getOrDefault(row.movement().id(), 0) < DENIALS
-                && books.neverMeant(ref)) {
+                && books.neverMeant(ref)
+                && !isOfKnownLoss(row, ref, gateway)) {
             suspects.add(row);
         }
+    }
+
+    /** A restore can't book a pending refund whose sale it has lost, and its row may come days later. The sale's own row is a break already. */
+    private boolean isOfKnownLoss(Settlements.Row row, OperationRef ref, int gateway) {
+        return row.type() == Movement.Type.REFUND
+                && books.shard().find(ref.owner()) == null
+                && breaks.index().hasCaptureOf(row.movement(), ref.owner(), GatewayNumber.of(gateway + 1));
     }
 
     private void confirm(Settlements.Row row, Settlements gateway) {
@@ -157,17 +216,26 @@ final class RollbackCheck {
         continuity.refute("a gateway has settled " + references.reference(ref) + ", of which the shard knows nothing");
     }
 
-    /** Callers are waiting while the verdict is imminent. */
-    long adjust(long pauseMs) {
+    /** Callers are waiting while the verdict is imminent, and refused after that. */
+    long adjust(long pauseMs, FeedCursor cursor) {
         if (hasReadLoss && continuity.isBroken()) {
             return STUCK_POLL_MS;
         }
-        return continuity.isImminent() ? Math.min(pauseMs, HURRIED_POLL_MS) : pauseMs;
+        boolean isHurried = continuity.isImminent() || (isAwaited(cursor.gateway) && cursor.problem.isEmpty());
+        return isHurried ? Math.min(pauseMs, HURRIED_POLL_MS) : pauseMs;
     }
 
-    void onTaken(List<FeedCursor> cursors) {
-        if (!continuity.isAssured()) {
-            cursors.stream().mapToLong(cursor -> cursor.completeMs).min().ifPresent(continuity::onMatched);
+    boolean isAwaited(int gateway) {
+        return !continuity.isAssured() && !continuity.isBroken() && !continuity.hasMatched(gateway);
+    }
+
+    /** @param cursors one for each gateway, in the roster's order */
+    void report(List<FeedCursor> cursors, IntFunction<String> gatewayNames) {
+        if (!continuity.isAssured() && !cursors.isEmpty()) {
+            continuity.onCompared(cursors.stream()
+                    .map(cursor -> new Continuity.Match(
+                            gatewayNames.apply(cursor.gateway), Math.max(cursor.completeMs, cursor.checkedMs)))
+                    .toList());
         }
     }
 }

@@ -158,9 +158,9 @@ class FeedReaderTest {
         List<Position> proposed = new ArrayList<>();
         var keeper = new PositionKeeper(readerOf(oneRow), committed::getLast, proposed::add);
 
-        keeper.tick(loop.nowMs);
+        keeper.tick(loop.nowMs, false);
         assertThat(keeper.batch(_ -> true, 0)).isEqualTo(FeedBatch.none(0, ""));
-        keeper.tick(++loop.nowMs);
+        keeper.tick(++loop.nowMs, false);
         assertThat(keeper.batch(_ -> true, 0)).isEqualTo(FeedBatch.none(0, ""));
         committed.addAll(proposed);
         assertThat(keeper.batch(_ -> true, 0).lastSeq()).isOne();

@@ -37,7 +37,8 @@ record RecoverySteps(List<Step> steps) {
         String stage = restore.path("stage").asString();
         boolean isPromoted = !stage.equals("standby");
         boolean hasResumed = stage.equals("searching");
-        String gateways = String.join(",", remote.get("/v1/gateways").path("gateways").findValuesAsString("name"));
+        String gateways =
+                String.join(",", remote.get("/v1/gateways").path("gateways").findValuesAsString("name"));
         int unsent = restore.path("unsent_count").asInt();
         List<Step> steps = new ArrayList<>();
         steps.add(new Step(
@@ -59,18 +60,20 @@ record RecoverySteps(List<Step> steps) {
                 "tpay recover",
                 unsent == 0
                         ? ""
-                        : "It lists the " + unsent + " open refunds and payouts that no gateway has, and how to fail or send them."));
+                        : "It lists the " + unsent
+                                + " open refunds and payouts that no gateway has, and how to fail or send them."));
         steps.add(new Step(
                 "Resume checkouts, captures and refunds",
                 hasResumed,
                 "tpay recover --resume",
                 "First have your services send every request since %s again, and repeat the holds and other changes that the events of type audit.recorded show."
                         .formatted(restore.path("backup_taken_at").asString())));
-        steps.add(new Step(
-                "Open the payouts",
-                !restore.path("payouts_wait").asBoolean(),
-                "tpay open-payouts --gateways " + gateways + " --pending FILE",
-                "FILE has the references of each provider's pending payouts and refunds. Put the old keys in TPAY_OLD_GATEWAY_KEYS."));
+        steps.add(
+                new Step(
+                        "Open the payouts",
+                        !restore.path("payouts_wait").asBoolean(),
+                        "tpay open-payouts --gateways " + gateways + " --pending FILE",
+                        "FILE has the references of each provider's pending payouts and refunds. Put the old keys in TPAY_OLD_GATEWAY_KEYS."));
         steps.add(new Step(
                 "Finish the restore",
                 false,
@@ -106,8 +109,10 @@ record RecoverySteps(List<Step> steps) {
     ObjectNode json() {
         ObjectNode json = JsonNodeFactory.instance.objectNode();
         ArrayNode listed = json.putArray("steps");
-        steps.forEach(step ->
-                listed.addObject().put("step", step.what).put("done", step.isDone).put("command", step.command));
+        steps.forEach(step -> listed.addObject()
+                .put("step", step.what)
+                .put("done", step.isDone)
+                .put("command", step.command));
         return left().isEmpty() ? json : json.put("next", left().getFirst().command);
     }
 

@@ -29,7 +29,7 @@ public final class ClusterCommand extends RemoteCommand {
             name = "status",
             description =
                     "List the nodes, and the shards that are unwell or moving. Exits 1 if a shard lacks a leader or a replica,"
-                            + " two processes hold one name, or a node can't use the archive.")
+                            + " a shard holds requests back after a restart, two processes hold one name, or a node can't use the archive.")
     int status() throws InterruptedException {
         ClusterReport report = report();
         ArchiveReport archive = new ArchiveReport(remote().find(ArchiveReport.PATH));

@@ -59,7 +59,8 @@ public record ClusterReport(JsonNode json) {
 
     boolean failsGraveCheck() {
         return nodes().flatMap(node -> node.path("failing_checks").valueStream())
-                .anyMatch(check -> List.of(HealthReport.NAME_CHECK, HealthReport.ROLLBACK_CHECK)
+                .anyMatch(check -> List.of(
+                                HealthReport.NAME_CHECK, HealthReport.ROLLBACK_CHECK, HealthReport.COMPARISON_CHECK)
                         .contains(check.path("check").asString()));
     }
 

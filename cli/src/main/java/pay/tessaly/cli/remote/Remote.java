@@ -2,12 +2,12 @@ package pay.tessaly.cli.remote;
 
 import static pay.tessaly.client.Paths.path;
 
-import java.util.function.Function;
-import java.util.Optional;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;

@@ -17,6 +17,9 @@ public record HealthReport(boolean impaired, List<Failure> failures) implements 
     /** Fails while one of a node's shards is known to have lost commits. */
     public static final String ROLLBACK_CHECK = "rollback";
 
+    /** Fails while a shard that the node leads waits for a gateway's feed after a restart. Another leader would wait too, so it impairs no node. */
+    public static final String COMPARISON_CHECK = "comparison";
+
     public static final HealthReport HEALTHY = new HealthReport(false, List.of());
 
     /** @param detail what is wrong, for an operator */
@@ -24,6 +27,13 @@ public record HealthReport(boolean impaired, List<Failure> failures) implements 
 
     public boolean fails(String check) {
         return failures.stream().anyMatch(failure -> failure.check.equals(check));
+    }
+
+    /** The failures that may be the node's own fault. */
+    List<Failure> faults() {
+        return failures.stream()
+                .filter(failure -> !failure.check.equals(COMPARISON_CHECK))
+                .toList();
     }
 
     @Override

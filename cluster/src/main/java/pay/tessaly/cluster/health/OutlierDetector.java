@@ -59,10 +59,10 @@ public final class OutlierDetector {
      * never passed. Handing it work would only make things worse.
      */
     private Optional<HealthReport.Failure> ownFailure(List<HealthReport> peers) {
-        if (peers.stream().noneMatch(peer -> peer.failures().isEmpty())) {
+        if (peers.stream().noneMatch(peer -> peer.faults().isEmpty())) {
             return Optional.empty();
         }
-        return health.report().failures().stream()
+        return health.report().faults().stream()
                 .filter(failure ->
                         health.isImpaired() || health.hasNeverPassed(failure.check()) || isRare(failure.check(), peers))
                 .findFirst();

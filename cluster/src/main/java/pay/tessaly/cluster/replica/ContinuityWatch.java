@@ -57,12 +57,15 @@ final class ContinuityWatch implements Continuity {
     private final Rollbacks rollbacks;
     private final RollbackNotice notice;
     private final Shard shard;
+    private final WarmUp warmUp;
 
     private final Map<Integer, Boolean> assuredPeers = new HashMap<>();
     private final Map<Integer, Doubt> doubts = new HashMap<>();
     private final Set<Long> settledDoubts = new HashSet<>();
     private State state = State.DOUBTED;
     private Predicate<String> repeatable = _ -> false;
+    private Predicate<String> cleared = _ -> false;
+    private List<Match> records = List.of();
 
     /** An assured peer's, since this replica's own may be from an old disk. */
     private QuorumMark vouchedMark = QuorumMark.ALL_IN;
@@ -88,6 +91,7 @@ final class ContinuityWatch implements Continuity {
         this.claim = claim;
         consent = shared.lossConsent();
         rollbacks = shared.rollbacks();
+        warmUp = shared.warmUp();
         this.shard = shard;
     }
 
@@ -111,6 +115,7 @@ final class ContinuityWatch implements Continuity {
         } else if (isWhole || areEnoughAssured()) {
             state = State.ASSURED;
         } else {
+            warmUp.onJointStart();
             doubt(passed.restsOnReports());
         }
     }
@@ -167,6 +172,7 @@ final class ContinuityWatch implements Continuity {
             state = nowMs - acceptedMs > WORD_STANDS_MS ? State.ASSURED : state;
         }
         notice.tick();
+        rollbacks.setAwaited(shard.id(), leads && !isImminent() ? awaited() : List.of());
         if (leads && state != State.DOUBTED) {
             notice.keep(isBroken(), rollbacks.lastRunMs());
         }
@@ -192,7 +198,7 @@ final class ContinuityWatch implements Continuity {
                     ? "has lost confirmed writes: " + evidence
                             + ". So most of its replicas run on old copies of their data folders."
                             + " Most requests are refused. Stop the nodes, and put the newest folders back"
-                    : "refuses all requests: most of its replicas have started together, and it can't compare"
+                    : "holds requests back: most of its replicas have started together, and it can't compare"
                             + " their data folders with each gateway's settlement feed. Mend the feed, or close its"
                             + " gateway if that is retired";
             consent.offer(
@@ -325,6 +331,16 @@ final class ContinuityWatch implements Continuity {
     }
 
     @Override
+    public void clear(Predicate<String> ids) {
+        cleared = ids;
+    }
+
+    @Override
+    public boolean isCleared(String id) {
+        return state == State.DOUBTED && cleared.test(id);
+    }
+
+    @Override
     public boolean isImminent() {
         return state == State.DOUBTED && (ledMs == NEVER || loop.nowMs() - ledMs < IMMINENT_MS);
     }
@@ -335,11 +351,27 @@ final class ContinuityWatch implements Continuity {
     }
 
     @Override
-    public void onMatched(long upToMs) {
-        if (state == State.DOUBTED && upToMs >= sinceMs) {
+    public void onCompared(List<Match> compared) {
+        records = compared;
+        if (state == State.DOUBTED && awaited().isEmpty()) {
             ledMs = loop.nowMs();
             assure();
         }
+    }
+
+    @Override
+    public boolean hasMatched(int record) {
+        return state == State.DOUBTED
+                && record < records.size()
+                && records.get(record).upToMs() >= sinceMs;
+    }
+
+    @Override
+    public List<String> awaited() {
+        return records.stream()
+                .filter(record -> state == State.DOUBTED && record.upToMs() < sinceMs)
+                .map(Match::name)
+                .toList();
     }
 
     @Override

@@ -26,6 +26,7 @@ public final class WarmUp {
     private volatile boolean holdsBack;
     private volatile boolean hasFollowed;
     private volatile boolean hasLed;
+    private volatile boolean hasColdPeers;
     private final AtomicInteger updatesAsFollower = new AtomicInteger();
     private long beganMs;
     private long updatedMs;
@@ -47,7 +48,14 @@ public final class WarmUp {
 
     /** Whether this node should be given no leaders and no clients yet. A follower first takes a second to measure the load. */
     public boolean holdsBack() {
-        return isUnderWay && (holdsBack || (hasFollowed && !hasLed && updatesAsFollower.get() < UPDATES_TO_MEASURE));
+        return isUnderWay
+                && !hasColdPeers
+                && (holdsBack || (hasFollowed && !hasLed && updatesAsFollower.get() < UPDATES_TO_MEASURE));
+    }
+
+    /** Most of a shard's nodes have started together. Their old logs would pass for a load, and one cold node would get every leader. */
+    void onJointStart() {
+        hasColdPeers = true;
     }
 
     void onCommitted(int bytes, boolean asLeader) {
@@ -68,8 +76,9 @@ public final class WarmUp {
             return;
         }
         long bytesPerS = 1000 * appliedBytes.getAndSet(0) / Math.max(1, nowMs - updatedMs);
-        // A single burst may be a new leader's old log.
-        if (leads && Math.min(bytesPerS, lastBytesPerS) >= TRADE_BYTES_PER_S) {
+        // A single burst may be a new leader's old log. After a joint start, that says that clients are waiting.
+        boolean leadsTrade = leads && Math.min(bytesPerS, lastBytesPerS) >= TRADE_BYTES_PER_S;
+        if (leadsTrade || (hasColdPeers && bytesPerS >= HEAVY_BYTES_PER_S)) {
             end();
         }
         holdsBack = !leads && Math.max(bytesPerS, lastBytesPerS) >= HEAVY_BYTES_PER_S && nowMs - beganMs < MAX_HOLD_MS;

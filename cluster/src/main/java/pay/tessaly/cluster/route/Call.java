@@ -28,6 +28,9 @@ final class Call {
     long putOffUntilMs = Long.MIN_VALUE;
     int sends;
 
+    /** How often its shard has asked for it to be sent again. */
+    int bounces;
+
     /** Copies that weren't refused. While there is one, nobody can say that the call changed nothing. */
     int undecided;
 

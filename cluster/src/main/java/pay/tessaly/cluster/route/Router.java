@@ -42,6 +42,8 @@ public final class Router {
     /** How long a call may be {@link Answer.NotYet put off}. The rest of its deadline is for the commit. */
     private static final long MAX_PUT_OFF_MS = 2500;
 
+    private static final long MAX_BOUNCE_PAUSE_MS = 250;
+
     /** After a connection has closed, either end may drop what it sends for less than this. */
     private static final long RECONNECT_MS = 500;
 
@@ -301,9 +303,8 @@ public final class Router {
             giveUp(call, Answer.overloaded(why));
             return;
         }
-        if (call.putOffUntilMs == Long.MIN_VALUE) {
-            call.ifPutOff.run();
-        }
+        call.ifPutOff.run();
+        call.ifPutOff = () -> {};
         call.replicaId = Shard.NO_REPLICA_ID;
         call.putOffUntilMs = loop.nowMs() + Math.min(SWEEP_MS + waitedMs / 8, MAX_PUT_OFF_MS - waitedMs);
     }
@@ -333,6 +334,11 @@ public final class Router {
             call.circuit = circuitOf(shard);
             call.sends = 1;
             route(call);
+        } else {
+            // After a restart, thousands of calls wait like this for seconds. Sent at every sweep, they would take the
+            // CPU from what they wait for.
+            call.putOffUntilMs = loop.nowMs() + Math.min(SWEEP_MS * call.bounces * call.bounces, MAX_BOUNCE_PAUSE_MS);
+            call.bounces++;
         }
     }
 

@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.statemachine;
 
+import java.util.List;
 import java.util.function.Predicate;
 
 /**
@@ -7,6 +8,9 @@ import java.util.function.Predicate;
  * say so, since all those disks may be old copies. The leader's role must then compare the shard with a record outside the cluster.
  */
 public interface Continuity {
+    /** @param upToMs the shard has all that this outside record had at that time, by the steady clock */
+    record Match(String name, long upToMs) {}
+
     boolean isAssured();
 
     /** Whether the outside record has shown that the shard went back. */
@@ -21,6 +25,12 @@ public interface Continuity {
     /** Whether the shard is broken, but what it has lost under this id comes out the same if it is done again. */
     boolean mayRepeat(String id);
 
+    /** Whether the shard is still in doubt, but only by outside records that can't concern this id. */
+    boolean isCleared(String id);
+
+    /** Names those ids, which it knows by {@link #hasMatched}. */
+    void clear(Predicate<String> ids);
+
     /** Names the ids whose work does no harm if a broken shard does it again. */
     void allowRepeats(Predicate<String> ids);
 
@@ -30,8 +40,14 @@ public interface Continuity {
     /** Whether what is new in the outside record must be compared. That goes on for a while, since the record may lag. */
     boolean isWatched();
 
-    /** The shard has all that the outside record had at this time, by the steady clock. */
-    void onMatched(long upToMs);
+    /** @param records every outside record, always in the same order. The shard is assured once it matches them all */
+    void onCompared(List<Match> records);
+
+    /** Whether the shard is still in doubt, but has all that the outside record at this place in the list shows. */
+    boolean hasMatched(int record);
+
+    /** The names of the outside records for which a shard in doubt is waiting. */
+    List<String> awaited();
 
     /** @param evidence says what the outside record has, and the shard lacks */
     void refute(String evidence);

@@ -29,7 +29,9 @@ public interface Leader {
 
     /** Whether the open work under this id can have gone no other way in writes that the shard has lost. */
     default boolean mayFinish(String id) {
-        return continuity().isAssured() || continuity().mayRepeat(id);
+        return continuity().isAssured()
+                || continuity().mayRepeat(id)
+                || continuity().isCleared(id);
     }
 
     /** How long the oldest command that isn't committed has waited. */

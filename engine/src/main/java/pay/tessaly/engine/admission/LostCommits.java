@@ -1,5 +1,6 @@
 package pay.tessaly.engine.admission;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
@@ -8,8 +9,6 @@ import pay.tessaly.cluster.statemachine.Leader;
 
 /** Refuses what would be wrong if a shard had lost its last commits: see {@link Continuity}. */
 public final class LostCommits {
-    private static final Answer POSSIBLE = Answer.unavailable(
-            "most of this shard's nodes have restarted, and it has yet to compare their data with each gateway's settlement feed");
     private static final Answer PROVED = Answer.unavailable(
             "the nodes run on old copies of their data folders, which lack payments that were made; see `tpay cluster status`");
 
@@ -18,7 +17,15 @@ public final class LostCommits {
     /** For what rests on this shard alone. */
     public static @Nullable Answer refusalUnlessWhole(Leader leader) {
         Continuity continuity = leader.continuity();
-        return continuity.isBroken() ? PROVED : continuity.isAssured() ? null : POSSIBLE;
+        return continuity.isBroken() ? PROVED : continuity.isAssured() ? null : possible(continuity.awaited());
+    }
+
+    private static Answer possible(List<String> gateways) {
+        return Answer.unavailable(
+                "most of this shard's nodes have restarted, and it has yet to compare their data with the settlement feed of "
+                        + (gateways.isEmpty()
+                                ? "each gateway"
+                                : "the gateway " + String.join(" and the gateway ", gateways)));
     }
 
     /** Whether the gateway calls and timeouts under this id must wait. Below V0_6, only a proved loss stops them. */

@@ -3,6 +3,7 @@ package pay.tessaly.engine.gateway;
 import java.util.Iterator;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import pay.tessaly.base.MalformedException;
@@ -43,6 +44,8 @@ public final class HttpSettlements implements Settlements {
 
     /** How many requests are waiting out a rate limit. */
     private int throttled;
+
+    private BooleanSupplier isAwaited = () -> false;
 
     private long lagMs;
 
@@ -106,6 +109,11 @@ public final class HttpSettlements implements Settlements {
         return lagMs;
     }
 
+    @Override
+    public void hurryWhile(BooleanSupplier condition) {
+        isAwaited = condition;
+    }
+
     public static Request request(long afterSeq, int limit, String key) {
         return get("/v1/settlements?after=" + afterSeq + "&limit=" + limit, key);
     }
@@ -162,7 +170,8 @@ public final class HttpSettlements implements Settlements {
 
     /** @param waitedMs the sum of the pauses so far, or {@link #NO_FURTHER_TRY} */
     private void send(Request request, long waitedMs, Consumer<String> failed, Consumer<Response> then) {
-        endpoint.send(request, TIMEOUT_MS, response -> {
+        Consumer<Consumer<Response>> copy = taker -> endpoint.send(request, TIMEOUT_MS, taker);
+        HedgedRequest.send(copy, timer, () -> throttled == 0 && isAwaited.getAsBoolean(), response -> {
             if (response.status() == 200) {
                 lagMs = Watermark.lagMs(response.headers()).orElse(0);
                 then.accept(response);

@@ -12,6 +12,9 @@ import pay.tessaly.cluster.statemachine.Leader;
 final class LeaseWaiters {
     private static final long LOOK_EVERY_MS = 25;
 
+    /** After a restart every open call is in doubt, and looking at them all would take the CPU from the comparison that ends it. */
+    private static final int MAX_IN_DOUBT_A_LOOK = 16;
+
     private final Leader leader;
     private final Predicate<InFlightCall> isInDoubt;
     private final Consumer<InFlightCall> release;
@@ -33,9 +36,11 @@ final class LeaseWaiters {
     }
 
     private void look() {
-        for (int left = waiting.size(); left > 0 && leader.holdsLease(); left--) {
+        int inDoubt = 0;
+        for (int left = waiting.size(); left > 0 && inDoubt < MAX_IN_DOUBT_A_LOOK && leader.holdsLease(); left--) {
             InFlightCall call = waiting.remove();
             if (isInDoubt.test(call)) {
+                inDoubt++;
                 waiting.add(call);
             } else {
                 release.accept(call);

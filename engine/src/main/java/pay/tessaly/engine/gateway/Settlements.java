@@ -3,6 +3,7 @@ package pay.tessaly.engine.gateway;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.ByteHash;
@@ -217,4 +218,7 @@ public interface Settlements {
     default void readReference(String operation, Consumer<String> then, Runnable failed) {
         then.accept("");
     }
+
+    /** While this holds, a request for rows that isn't answered at once is sent again. It replaces the last such condition. */
+    default void hurryWhile(BooleanSupplier isAwaited) {}
 }

@@ -21,14 +21,16 @@ record OrderPlacement(Gateways gateways, ShardAdmission admission, Loop loop) {
 
     Choice admit(String id, Order order, FeatureLevel level) {
         Choice choice = order.paymentMethods().isEmpty() ? admitPlain(id, order, level) : admitListed(id, order);
-        return NO_GATEWAY.equals(choice.refusal) && placesOf(order).allMatch(gateways.roster()::isRetired)
+        return NO_GATEWAY.equals(choice.refusal)
+                        && placesOf(order, gateways.roster()).allMatch(gateways.roster()::isRetired)
                 ? new Choice(choice.place, SagaScreen.RETIRED)
                 : choice;
     }
 
-    private IntStream placesOf(Order order) {
+    /** Every gateway that the order may go to. */
+    static IntStream placesOf(Order order, GatewayRoster roster) {
         return order.paymentMethods().isEmpty()
-                ? IntStream.range(0, gateways.roster().founded())
+                ? IntStream.range(0, roster.founded())
                 : order.paymentMethods().stream().mapToInt(PaymentMethod::place);
     }
 

@@ -62,7 +62,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
         this.context = context;
         this.leader = leader;
         this.sagas = sagas;
-        losses = new LossScreen(leader, sagas);
+        losses = new LossScreen(leader, sagas, context.gateways()::roster);
         Reactor reactor = context.reactor();
         barrier = new BackupBarrier(
                 reactor.loop(),

@@ -1,9 +1,9 @@
 package pay.tessaly.money.finance;
 
-import java.util.function.Supplier;
 import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;

@@ -1,11 +1,11 @@
 package pay.tessaly.money.part;
 
-import pay.tessaly.base.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.Effects;

@@ -36,6 +36,12 @@ public record BreakIndex(ShardHistory history, Books books, IntFunction<@Nullabl
         return history.find(GATEWAYS) != null;
     }
 
+    /** Whether the capture that this refund is of has ever been a break. */
+    public boolean hasCaptureOf(Movement refund, String checkout, GatewayNumber gateway) {
+        var capture = new Movement(refund.parent(), Movement.Type.CAPTURE, refund.currency(), refund.amount(), "", "");
+        return numberOf(capture, checkout, gateway) != 0;
+    }
+
     /** 0 if it has none. After a split the break may be another shard's. */
     int numberOf(Movement operation, String owner, GatewayNumber gateway) {
         return numberAt(key(operation, owner, gateway));

@@ -27,6 +27,7 @@ public record CheckoutsRead(Reconciliation state) {
                     ReconcileCommand.TickRows _,
                     ReconcileCommand.TellGatewaysApart _,
                     ReconcileCommand.Mended _,
+                    ReconcileCommand.SaveSeen _,
                     ReconcileCommand.SavePosition _ -> Stream.empty();
         };
     }

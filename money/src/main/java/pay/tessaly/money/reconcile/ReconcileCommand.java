@@ -102,6 +102,12 @@ public sealed interface ReconcileCommand extends Encodable {
     /** It replaces the gateway's last one. */
     record SavePosition(int gateway, Position position) implements ReconcileCommand {}
 
+    /**
+     * The feed had these rows before this commit, so none of them can show that a later commit was lost. It has no sums, and is far smaller
+     * than an {@link Advance}, which a busy shard saves only every few seconds. Since V0_7.
+     */
+    record SaveSeen(int gateway, Position position) implements ReconcileCommand {}
+
     @Override
     default void write(Encoder out) {
         switch (this) {
@@ -156,6 +162,8 @@ public sealed interface ReconcileCommand extends Encodable {
                         .list(lateFacts, TakeBack::write);
             case SavePosition(int gateway, Position position) ->
                 position.write(out.number(5).number(gateway));
+            case SaveSeen(int gateway, Position position) ->
+                position.write(out.number(45).number(gateway));
         }
     }
 
@@ -182,6 +190,7 @@ public sealed interface ReconcileCommand extends Encodable {
                         tag == 4 ? "" : in.text(),
                         tag == 4 ? 0 : in.number());
             case 5 -> new SavePosition(in.count(), Position.read(in));
+            case 45 -> new SaveSeen(in.count(), Position.read(in));
             case 30 -> new Correct(Correction.read(in));
             case 32 -> {
                 int gateway = in.count();

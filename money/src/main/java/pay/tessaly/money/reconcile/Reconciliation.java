@@ -51,7 +51,10 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
     private final UnknownFailures unknownFailures;
     private final Sums atGateway = new Sums();
     private final Sums inLedger = new Sums();
-    private final Map<Integer, Position> positions = new TreeMap<>();
+    private final FeedPositions positions = new FeedPositions();
+
+    /** See {@link ReconcileCommand.SaveSeen}. */
+    private final FeedPositions seen = new FeedPositions();
 
     /** By key, the failures that were waiting for their events when a parent gave their checkouts to this shard. */
     private final Map<String, LateFact> inheritedFailures = new TreeMap<>();
@@ -127,10 +130,8 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
                 needsMending = false;
                 yield Verdict.OK;
             }
-            case ReconcileCommand.SavePosition(int gateway, Position position) -> {
-                positions.put(gateway, position);
-                yield Verdict.OK;
-            }
+            case ReconcileCommand.SavePosition(int gateway, Position position) -> positions.save(gateway, position);
+            case ReconcileCommand.SaveSeen(int gateway, Position position) -> seen.save(gateway, position);
         };
     }
 
@@ -463,7 +464,11 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
 
     /** The last that was saved for a gateway whose feed this shard reads. */
     public Position position(int gateway) {
-        return positions.getOrDefault(gateway, Position.atStartOf(""));
+        return positions.of(gateway);
+    }
+
+    public FeedPositions seen() {
+        return seen;
     }
 
     /** Oldest first. */
@@ -560,13 +565,16 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
         inLedger.write(out);
         out.number(matched).number(advances).number(lateFacts).bytes(progress);
         if (level.atLeast(FeatureLevel.V0_3)) {
-            out.list(positions.entrySet(), (each, to) -> each.getValue().write(to.number(each.getKey())));
+            positions.write(out);
         }
         if (level.atLeast(FeatureLevel.V0_4)) {
             out.flag(needsMending);
         }
         if (level.atLeast(FeatureLevel.V0_5)) {
             out.list(inheritedFailures.values(), LateFact::write);
+        }
+        if (level.atLeast(FeatureLevel.V0_7)) {
+            seen.write(out);
         }
     }
 
@@ -578,10 +586,13 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
         advances = in.number();
         lateFacts = in.count();
         progress = in.bytes();
-        for (int left = level.atLeast(FeatureLevel.V0_3) ? in.count() : 0; left > 0; left--) {
-            positions.put(in.count(), Position.read(in));
+        if (level.atLeast(FeatureLevel.V0_3)) {
+            positions.load(in);
         }
         needsMending = level.atLeast(FeatureLevel.V0_4) && in.flag();
         takeOverFailures(in, level);
+        if (level.atLeast(FeatureLevel.V0_7)) {
+            seen.load(in);
+        }
     }
 }

@@ -1,9 +1,9 @@
 package pay.tessaly.money.saga;
 
-import pay.tessaly.base.TaggedFields;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.TaggedFields;
 
 /**
  * Something that a client did, as an auditor sees it. Texts that don't apply are empty.
@@ -13,11 +13,19 @@ import pay.tessaly.base.Encoder;
  * @param request as JSON, for an operator who must repeat it after a restore has lost it. Since V0_7
  */
 public record Act(
-        String type, String checkout, String seller, String id, String currency, long amount, Requester requester, String request)
+        String type,
+        String checkout,
+        String seller,
+        String id,
+        String currency,
+        long amount,
+        Requester requester,
+        String request)
         implements Encodable {
     private static final int REQUEST = 1;
 
-    public Act(String type, String checkout, String seller, String id, String currency, long amount, Requester requester) {
+    public Act(
+            String type, String checkout, String seller, String id, String currency, long amount, Requester requester) {
         this(type, checkout, seller, id, currency, amount, requester, "");
     }
 

@@ -339,7 +339,6 @@ class RolledBackTest {
     }
 
     @Test
-    @ExpectedToFail(value = "restart-in-brownout-refuses-all", withExceptions = AssertionError.class)
     void soDoesOneThatLosesEveryThirdRead() {
         assertThat(statusesSoonAfterARestart(3)).containsExactly(404);
     }

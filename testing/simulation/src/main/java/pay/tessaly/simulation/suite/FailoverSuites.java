@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.backup.RestoredFailovers;
 import pay.tessaly.simulation.check.ReplicasAgree;
+import pay.tessaly.simulation.consensus.RestartBesideDeadGateway;
 import pay.tessaly.simulation.fault.Faults;
 import pay.tessaly.simulation.payments.FailingOver;
 import pay.tessaly.simulation.split.Splitter;
@@ -28,6 +29,16 @@ final class FailoverSuites {
                                 Splitter.atRandom(world),
                                 new ReplicasAgree(world)),
                         5),
+                new Suites.Listed(
+                        new Suite(
+                                "dead-gateway",
+                                time -> Shape.small(time)
+                                        .withShards(time.any(List.of(1, 2)), time.any(List.of(1, 2)))
+                                        .withFaultyMs(1000),
+                                world -> List.of(new RestartBesideDeadGateway(world)),
+                                FeatureLevel.LATEST,
+                                World::addGateway),
+                        4),
                 listed("restored-failover", world -> List.of(new RestoredFailovers(world)), 2),
                 listed(
                         "take-over-failover",

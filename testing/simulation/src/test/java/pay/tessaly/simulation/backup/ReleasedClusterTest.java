@@ -114,8 +114,10 @@ class ReleasedClusterTest {
                     String path = answer.path("path").asString();
                     JsonNode now = world.client().get(path);
                     // The restore's own steps are new events, which fall among the other shards' old ones.
-                    now.path("events").asArrayOpt().ifPresent(events -> events.removeIf(
-                            event -> event.at("/data/record/type").asString("").startsWith("restore.")));
+                    now.path("events")
+                            .asArrayOpt()
+                            .ifPresent(events -> events.removeIf(event ->
+                                    event.at("/data/record/type").asString("").startsWith("restore.")));
                     return differences(path + ' ', answer.path("body"), now);
                 }))
                 .isEmpty();

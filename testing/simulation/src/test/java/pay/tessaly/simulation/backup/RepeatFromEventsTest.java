@@ -18,8 +18,14 @@ class RepeatFromEventsTest {
         shop.sell("first", "a", "b");
         shop.backUp();
         send("PUT", HOLD, "{'reason': 'stolen cards'}");
-        send("PUT", "/v1/sellers/b/adjustments/fine", "{'debit': 'seller:b:payable', 'credit': 'platform:fees', 'currency': 'USD', 'amount': 30, 'reason': 'late'}");
-        send("PUT", SCHEDULE, "{'currency': 'USD', 'minimum': 7, 'every_s': 604800, 'first_at': '2031-01-01T00:00:00Z'}");
+        send(
+                "PUT",
+                "/v1/sellers/b/adjustments/fine",
+                "{'debit': 'seller:b:payable', 'credit': 'platform:fees', 'currency': 'USD', 'amount': 30, 'reason': 'late'}");
+        send(
+                "PUT",
+                SCHEDULE,
+                "{'currency': 'USD', 'minimum': 7, 'every_s': 604800, 'first_at': '2031-01-01T00:00:00Z'}");
         send("POST", "/v1/intake/refunds/pause", "");
         List<JsonNode> requests = events("audit.recorded").stream()
                 .map(event -> event.at("/data/record"))
@@ -39,7 +45,8 @@ class RepeatFromEventsTest {
         assertThat(shop.payOut("a", "p", 2).text("status")).isEqualTo("failed");
         assertThat(shop.payable("b")).isEqualTo(970);
         assertThat(shop.world.client().get(SCHEDULE).path("minimum").asInt()).isEqualTo(7);
-        assertThat(shop.world.client().get("/v1/intake").path("refunds").asString()).isEqualTo("paused");
+        assertThat(shop.world.client().get("/v1/intake").path("refunds").asString())
+                .isEqualTo("paused");
     }
 
     @Test
@@ -58,13 +65,19 @@ class RepeatFromEventsTest {
                         event.at("/data/id").asString(),
                         event.at("/data/reason").asString()))
                 .containsExactlyInAnyOrder(
-                        "hold.placed a fraud r", "hold.released a fraud r", "hold.placed * all r", "hold.released * all r");
+                        "hold.placed a fraud r",
+                        "hold.released a fraud r",
+                        "hold.placed * all r",
+                        "hold.released * all r");
     }
 
     @Test
     void noRecordHasASecret() {
         String secret = "whsec_" + "c2VjcmV0".repeat(4);
-        send("PUT", "/v1/webhooks/orders", "{'url': 'http://127.0.0.1:9/token', 'types': ['hold.placed'], 'secret': '" + secret + "'}");
+        send(
+                "PUT",
+                "/v1/webhooks/orders",
+                "{'url': 'http://127.0.0.1:9/token', 'types': ['hold.placed'], 'secret': '" + secret + "'}");
 
         JsonNode request = events("audit.recorded").getLast().at("/data/record/request");
         assertThat(request.toString()).contains("hold.placed").doesNotContain(secret, "token");
@@ -78,6 +91,11 @@ class RepeatFromEventsTest {
 
     private List<JsonNode> events(String types) {
         shop.world.time().passMs(1000);
-        return shop.world.client().get("/v1/events?types=" + types).path("events").valueStream().toList();
+        return shop.world
+                .client()
+                .get("/v1/events?types=" + types)
+                .path("events")
+                .valueStream()
+                .toList();
     }
 }

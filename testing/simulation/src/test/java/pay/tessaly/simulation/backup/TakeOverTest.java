@@ -94,6 +94,8 @@ class TakeOverTest {
                 "PUT",
                 "/v1/webhooks/shop",
                 "{'url': 'http://shop/hooks', 'secret': 'whsec_c3Vic2NyaWJlcnNzdWJzY3JpYmVyczI0'}");
+        String sinceWebhook =
+                world.client().get("/v1/events?after=now").path("next").asString();
         String kept = require("POST", "/v1/keys", "{'name': 'kept', 'scope': 'read-only'}")
                 .text("key");
         String revoked = require("POST", "/v1/keys", "{'name': 'leaked', 'scope': 'read-only'}")
@@ -129,10 +131,9 @@ class TakeOverTest {
         shop.assertBooksAgree();
         assertThat(received.stream().distinct())
                 .containsExactlyInAnyOrderElementsOf(world.client()
-                        .get("/v1/events")
+                        .get("/v1/events?after=" + sinceWebhook)
                         .path("events")
                         .valueStream()
-                        .filter(event -> !event.at("/data/record/type").asString("").matches("(archive|webhook)\\..*"))
                         .map(event -> event.path("id").asString())
                         .toList());
     }

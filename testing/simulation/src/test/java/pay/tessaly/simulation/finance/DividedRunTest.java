@@ -8,7 +8,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Response;
 import pay.tessaly.simulation.world.Machine;
@@ -84,21 +83,23 @@ class DividedRunTest {
     }
 
     @Test
-    @ExpectedToFail(value = "slow-feed-holds-all-payouts-after-restart", withExceptions = AssertionError.class)
-    void theRestGoesOnAfterARestartThoughAnotherGatewayIsSlow() {
+    void theRestWaitsAfterARestartWhileAnotherGatewayIsSlow() {
         shop.call("POST", "/v1/intake/payouts/pause", "");
         letTheBankPay();
         shop.restartAll();
         shop.call("POST", "/v1/intake/payouts/resume", "");
         shop.time.passMs(5000);
+        assertThat(shop.payoutsAt(2)).isEmpty();
 
+        shop.gateway(1).setWeather(Weather.INSTANT);
+        letTheBankPay();
         assertThat(shop.payoutsAt(2)).containsExactly(1000L);
         assertThat(shop.run("r")).isEqualTo("completed 2500");
     }
 
-    /** The nodes have the disks of the last test, and get the same answers. So no rule can pass both. */
+    /** The nodes have the disks of the last test, and get the same answers. So a rule that paid there would pay twice here. */
     @Test
-    void butNotIfThatOneHasPaidItInWritesThatWereLost() {
+    void forThatOneMayHavePaidItInWritesThatWereLost() {
         shop.call("POST", "/v1/intake/payouts/pause", "");
         letTheBankPay();
         Map<Machine, MemoryDisk> copies = new LinkedHashMap<>();
