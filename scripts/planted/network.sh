@@ -12,3 +12,11 @@ plant relay-poses-as-sender dead-relay route/Relay 'owner.recipient.accept(sende
 plant no-ticks packets-3 route/Tick 'gathering = gathers;' ''
 plant clients-held-after-last-tick tick-faults route/Tick 'serveHttp(gathers)' 'serveHttp(true)'
 plant rounds-left-at-last-tick tick-faults route/Tick 'runAll(rounds);' 'if (goesOn) runAll(rounds);'
+
+# A node that is cut off from its peers.
+plant cut-off-stays-ready cut-off cluster/Readiness 'view.contacts().isCutOff()' false
+plant cut-off-keeps-clients cut-off route/Router '!view.contacts().isCutOff()' true
+plant cut-off-holds-waits cut-off payments/SagaCall 'contacts().isCutOff() -> show(saga)' 'contacts().isCutOff() -> awaitAgain(saga)'
+plant cut-off-refuses-when-unsure cut-off route/Router 'call.undecided > 0 ?' 'call.undecided > 0 && refusal != CUT_OFF ?'
+plant own-stall-seems-a-cut cut-off directory/CutOffWatch 'OWN_STALL_MS = 100' 'OWN_STALL_MS = 100_000'
+plant dead-peer-seems-a-cut cut-off directory/CutOffWatch 'GossipPeers.majorityOf(peers) - 1L' 'peers.size() - 1L'

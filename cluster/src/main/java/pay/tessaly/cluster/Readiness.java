@@ -44,7 +44,7 @@ final class Readiness {
         if (why.isEmpty() && !caughtUp) {
             why = whyNotCaughtUp(placement);
         }
-        if (why.isEmpty() && !view.settings().isInTouch(loop.nowMs())) {
+        if (why.isEmpty() && (view.contacts().isCutOff() || !view.settings().isInTouch(loop.nowMs()))) {
             why = "this node is cut off from most of the others, or has yet to catch up with them";
         }
         caughtUp |= why.isEmpty();

@@ -52,7 +52,7 @@ public final class Membership {
     /** Every node's sample is silent as it starts, which is no reason to connect to others. */
     private static final int TICKS_BEFORE_POLLS = 6;
 
-    /** Longer than a JVM remembers where a name led. */
+    /** Longer than a cluster's DNS usually remembers where a name led. */
     private static final long SUPPLANTED_MS = 40_000;
 
     private final Reactor reactor;
@@ -69,6 +69,7 @@ public final class Membership {
     private final PlacementHistory placementHistory = new PlacementHistory();
 
     private final PeerMonitor monitor;
+    private final CutOffWatch cutOff;
     private final ClockPoller clocks;
     private final LeaseRenewal renewal;
     private final DiskNews diskNews;
@@ -113,6 +114,7 @@ public final class Membership {
         locator = new DirectoryLocator(reactor.loop(), self, seeds, this::send);
         heartbeats = new Heartbeats(reactor, self, newestLevel, clusterSettings, leaving, renewal, this::takeSightings);
         peers = new GossipPeers(List.of(self.address()), 0);
+        cutOff = new CutOffWatch(reactor.loop(), reactor.view(), () -> peers.sample(), this::wideSample, this::ping);
         Decoder file = Format.NODE.read(disk, FILE);
         if (file != null) {
             String name = file.text();
@@ -149,6 +151,7 @@ public final class Membership {
             return;
         }
         peers.sample().forEach(this::ping);
+        cutOff.onPinged();
         diskNews.announceShards();
         folders.tick(peers.sample());
         ticksWithPings++;
@@ -305,6 +308,7 @@ public final class Membership {
             case Gossip.Ping ping -> onPing(from, ping);
             case Gossip.Pong pong -> {
                 askIfNewer(from, pong.version());
+                reactor.view().contacts().onAnswer(from, reactor.loop().nowMs());
                 monitor.hear(from, pong);
                 clocks.hear(from, pong, peers);
                 reach.hear(from, pong.version());

@@ -69,6 +69,10 @@ public final class Relay {
         calls = new RateMeter(loop.nowMs());
     }
 
+    boolean isOwn(String address) {
+        return address.equals(owner.address);
+    }
+
     /** Counts a new call, and says whether it should be relayed. */
     boolean takesCall(String address) {
         if (!Pace.appliesTo(view) || address.equals(owner.address)) {

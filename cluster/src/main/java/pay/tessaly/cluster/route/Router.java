@@ -16,6 +16,7 @@ import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.host.Bulkhead;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.host.Network;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 
 /**
@@ -52,6 +53,8 @@ public final class Router {
 
     /** With what else shares its packet, an answer stays below {@link Network#MAX_PACKET_BYTES}. */
     static final int MAX_ANSWER_BYTES = 24 << 20;
+
+    private static final Answer CUT_OFF = Answer.unavailable("this node is cut off from most of the others; try another node");
 
     private static final int QUICK_REDIRECTS = 3;
     private static final int MAX_CALLS = 50_000;
@@ -180,7 +183,9 @@ public final class Router {
     /** Sends the call, unless it has to wait for a sweep. */
     private void route(Call call) {
         int replicaId = view.target(call.shard());
-        if (replicaId == Shard.NO_REPLICA_ID) {
+        if (isCutOffFromLeader(call)) {
+            giveUp(call, CUT_OFF);
+        } else if (replicaId == Shard.NO_REPLICA_ID) {
             if (loop.nowMs() - leaderlessSinceMs.computeIfAbsent(call.shard(), _ -> loop.nowMs()) > LEADERLESS_MS) {
                 giveUp(call, noLeader(call));
             }
@@ -189,6 +194,35 @@ public final class Router {
         } else if (call.circuit.isProbeDue()) {
             probe(call);
         }
+    }
+
+    /** Waiting would only keep its client from another node. Heartbeats go on, since an answer to one shows that the cut has ended. */
+    private boolean isCutOffFromLeader(Call call) {
+        if (!view.contacts().isCutOff()
+                || call.type == Message.Type.FETCH
+                || (call.type == Message.Type.READ && call.shard() == Shard.DIRECTORY_ID)) {
+            return false;
+        }
+        int leader = view.target(call.shard());
+        if (leader == Shard.NO_REPLICA_ID) {
+            return true;
+        }
+        String address = call.circuit.addressOf(leader);
+        return relay.isOwn(address) ? !reachesQuorum(call.shard(), leader) : isSilent(address);
+    }
+
+    /** A leader whose commits have lately been slow stays in office for seconds without one. */
+    private boolean reachesQuorum(int shardId, int ownReplicaId) {
+        Placement placement = view.newest();
+        Shard shard = placement.shard(shardId);
+        long reached = shard.peers(ownReplicaId)
+                .filter(peer -> !isSilent(placement.address(shardId, peer)))
+                .count();
+        return 1 + reached >= shard.majority();
+    }
+
+    private boolean isSilent(String address) {
+        return view.contacts().isSilent(address, loop.recentMs());
     }
 
     private void probe(Call call) {
@@ -259,6 +293,7 @@ public final class Router {
             return;
         }
         Answer answer = Answer.read(message);
+        noteContact(call, from, answer);
         switch (answer) {
             case Answer.Ok ok -> {
                 onServed(call, from, true);
@@ -292,6 +327,16 @@ public final class Router {
                 if (from.equals(call.address) && call.replicaId != Shard.NO_REPLICA_ID) {
                     redirect(call, leaderReplicaId);
                 }
+            }
+        }
+    }
+
+    /** A held read was asked long ago, and may still be answered when nothing leaves this node any more. */
+    private void noteContact(Call call, String from, Answer answer) {
+        if (!call.isHeld()) {
+            view.contacts().onAnswer(from, loop.recentMs());
+            if (call.shard() == Shard.DIRECTORY_ID && call.type != Message.Type.FETCH && answer instanceof Answer.Ok) {
+                view.contacts().onDirectoryAnswer(loop.recentMs());
             }
         }
     }
@@ -398,6 +443,8 @@ public final class Router {
         for (Call call : calls.all()) {
             if (nowMs >= call.deadlineMs - (call.shortened == null ? 0 : DEADLINE_MS - WAIT_GRACE_MS)) {
                 giveUp(call, noLeader(call));
+            } else if (isCutOffFromLeader(call)) {
+                giveUp(call, CUT_OFF);
             } else if (call.type != Message.Type.FETCH && nowMs >= call.putOffUntilMs) {
                 if (!call.circuit.isOpen() || view.target(call.shard()) == Shard.NO_REPLICA_ID) {
                     resendIfDue(call, nowMs);

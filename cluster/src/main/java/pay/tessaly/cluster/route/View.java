@@ -35,6 +35,7 @@ public final class View {
     private final ArchivedSettings archivedSettings = new ArchivedSettings();
     private final ShortDisks shortDisks = new ShortDisks();
     private final Silences silences = new Silences();
+    private final Contacts contacts = new Contacts();
     private volatile @Nullable Known known;
     private volatile @Nullable Cells cells;
     private volatile List<Integer> reported = List.of();
@@ -169,6 +170,10 @@ public final class View {
 
     public Silences silences() {
         return silences;
+    }
+
+    public Contacts contacts() {
+        return contacts;
     }
 
     public NodeHealth health() {

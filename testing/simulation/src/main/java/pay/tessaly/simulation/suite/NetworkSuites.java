@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.simulation.fault.OvertakenCancel;
 import pay.tessaly.simulation.fuzz.BadPackets;
+import pay.tessaly.simulation.network.CutOffNodes;
 import pay.tessaly.simulation.network.FailingRelay;
 import pay.tessaly.simulation.network.PacketCensus;
 import pay.tessaly.simulation.network.Readers;
@@ -12,7 +13,7 @@ import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.World;
 
-/** Packets between nodes: how many a checkout costs, and relays and ticks under faults. */
+/** Packets between nodes: how many a checkout costs, relays and ticks under faults, and nodes that are cut off. */
 public final class NetworkSuites {
     private static final int CROWDS_FOR_TICKS = 6;
 
@@ -26,6 +27,7 @@ public final class NetworkSuites {
                                 time -> Shape.small(time).withShards(1, 1).withFaultyMs(1),
                                 world -> List.of(new OvertakenCancel(world))),
                         4),
+                new Listed(new Suite("cut-off", CutOffNodes::shape, world -> List.of(new CutOffNodes(world))), 20),
                 census(3, 1000, 4, 1),
                 census(24, 125, 22, 1),
                 census(48, 125, 22, 0),

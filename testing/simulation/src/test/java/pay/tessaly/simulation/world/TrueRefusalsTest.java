@@ -108,14 +108,32 @@ class TrueRefusalsTest {
                 "POST /v1/webhooks/w/reinstate")) {
             assertThat(api.call(other, call).status()).as(call).isEqualTo(503);
         }
-        List<Reply> waiting = api.send(Client.ADMIN_KEY, other, "GET /v1/gateways/b");
-        api.time.passMs(100);
         reconnect.run();
-        assertThat(api.await(waiting).status()).isEqualTo(200);
+        assertThat(api.time.passUntil(() -> !other.node().view().contacts().isCutOff(), 1000))
+                .isTrue();
+        assertThat(api.call(other, "GET /v1/gateways/b").status()).isEqualTo(200);
         assertThat(api.call(other, "GET /v1/gateways/c").status()).isEqualTo(404);
         assertThat(api.call("tpk_" + "0".repeat(64), other, "GET /v1/checkouts/c")
                         .status())
                 .isEqualTo(401);
+    }
+
+    @Test
+    void aRefusalByOldSettingsWaitsOutAShortCut() {
+        Runnable reconnect = api.cutOff(other);
+        api.send(Client.ADMIN_KEY, healthy, "PUT /v1/gateways/b " + CardGateway.resourceOf(1));
+        assertThat(api.time.passUntil(() -> gatewaysAt(healthy) == 2, 250)).isTrue();
+
+        List<Reply> waiting = api.send(Client.ADMIN_KEY, other, "GET /v1/gateways/b");
+        api.time.passMs(100);
+        assertThat(gatewaysAt(other)).isOne();
+        reconnect.run();
+
+        assertThat(api.await(waiting).status()).isEqualTo(200);
+    }
+
+    private static int gatewaysAt(Machine machine) {
+        return GatewayRoster.of(machine.node().view().newest()).all().size();
     }
 
     @Test
