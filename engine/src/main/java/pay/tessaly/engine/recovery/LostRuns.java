@@ -79,6 +79,12 @@ final class LostRuns {
             earliestMs = 0;
         }
 
+        boolean endsWith(Run run) {
+            return latestMs >= earliestMs
+                    && runIdAt.apply(earliestMs).equals(run.id())
+                    && currency.equals(run.terms().currency());
+        }
+
         boolean concerns(SellerAccounts accounts) {
             return !accounts.seller().isEmpty() && accounts.currency().equals(currency);
         }
@@ -157,15 +163,19 @@ final class LostRuns {
 
     /**
      * A schedule that has been stopped is dropped, which lets an operator cut a long search short. A run that is canceled isn't. Those
-     * that a schedule has started since the backup are among its times.
+     * that a schedule has started since the backup are among its times, and so is its last before that.
      */
     private void take(List<Schedule> active, List<Run> runs, long backupAtMs) {
+        List<Walk> ofSchedules = active.stream()
+                .map(each -> new Walk(each, backupAtMs, promotedAtMs))
+                .toList();
         Stream<Walk> ofRuns = runs.stream()
                 .filter(run -> !run.isFinal() || run.finishedAtMs() >= backupAtMs)
                 .filter(run -> run.schedule().isEmpty() || run.createdAtMs() <= backupAtMs)
+                .filter(run -> ofSchedules.stream().noneMatch(walk -> walks.getOrDefault(walk.key, walk).endsWith(run)))
                 .map(Walk::new);
         Map<String, Walk> next = new LinkedHashMap<>();
-        Stream.concat(active.stream().map(each -> new Walk(each, backupAtMs, promotedAtMs)), ofRuns)
+        Stream.concat(ofSchedules.stream(), ofRuns)
                 .forEach(walk -> next.put(walk.key, walks.getOrDefault(walk.key, walk)));
         walks = next;
     }
