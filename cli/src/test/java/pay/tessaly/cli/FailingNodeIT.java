@@ -114,13 +114,13 @@ class FailingNodeIT {
         return cluster.read(3, "/v1/node").path("open_gateway_calls").asInt();
     }
 
-    /** Reconciliation reads the settlement feed all the time, and moves no money. */
+    /** Nodes read the settlement feed and the profile all the time, which moves no money. */
     private long paymentCalls() throws InterruptedException {
         return cluster.gateway()
                 .require("GET", "/sim/stats", "")
                 .path("answers")
                 .propertyStream()
-                .filter(kind -> !kind.getKey().equals("settlements"))
+                .filter(kind -> !kind.getKey().matches("settlements|profile"))
                 .flatMap(kind -> kind.getValue().valueStream())
                 .mapToLong(JsonNode::asLong)
                 .sum();
