@@ -445,7 +445,8 @@ public final class Exchange {
             } else {
                 serveAgain();
             }
-        } else if (reactor.loop().nowMs() >= deadlineMs || reactor.view().contacts().isCutOff()) {
+        } else if (reactor.loop().nowMs() >= deadlineMs
+                || reactor.view().contacts().isCutOff()) {
             refuse(Problem.unavailable("this node can't reach the directory, so its settings may be old. By those, "
                     + refusal.getMessage()));
         } else {

@@ -214,7 +214,8 @@ final class SagaCall<S extends Saga> {
                             switch (answer) {
                                 case Answer.Ok _ -> onSaga(Exchange.open(answer));
                                 case Answer.Refused refused when refused.overloaded() -> show(saga);
-                                case Answer.Refused _ when reactor.view().contacts().isCutOff() -> show(saga);
+                                case Answer.Refused _
+                                when reactor.view().contacts().isCutOff() -> show(saga);
                                 default -> awaitAgain(saga);
                             }
                         }));

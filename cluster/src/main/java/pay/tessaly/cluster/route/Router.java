@@ -54,7 +54,8 @@ public final class Router {
     /** With what else shares its packet, an answer stays below {@link Network#MAX_PACKET_BYTES}. */
     static final int MAX_ANSWER_BYTES = 24 << 20;
 
-    private static final Answer CUT_OFF = Answer.unavailable("this node is cut off from most of the others; try another node");
+    private static final Answer CUT_OFF =
+            Answer.unavailable("this node is cut off from most of the others; try another node");
 
     private static final int QUICK_REDIRECTS = 3;
     private static final int MAX_CALLS = 50_000;

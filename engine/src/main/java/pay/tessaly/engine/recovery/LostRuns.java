@@ -172,7 +172,8 @@ final class LostRuns {
         Stream<Walk> ofRuns = runs.stream()
                 .filter(run -> !run.isFinal() || run.finishedAtMs() >= backupAtMs)
                 .filter(run -> run.schedule().isEmpty() || run.createdAtMs() <= backupAtMs)
-                .filter(run -> ofSchedules.stream().noneMatch(walk -> walks.getOrDefault(walk.key, walk).endsWith(run)))
+                .filter(run -> ofSchedules.stream()
+                        .noneMatch(walk -> walks.getOrDefault(walk.key, walk).endsWith(run)))
                 .map(Walk::new);
         Map<String, Walk> next = new LinkedHashMap<>();
         Stream.concat(ofSchedules.stream(), ofRuns)

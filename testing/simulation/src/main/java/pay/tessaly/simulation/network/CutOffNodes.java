@@ -59,7 +59,8 @@ public final class CutOffNodes implements Scenario {
         time.repeat(time.any(List.of(10L, 100L, 3000L)), world::isFaulty, () -> checkOut(world.anyMachine()));
         time.passMs(time.between(1000, 2000));
         playLesserFault();
-        Violation.unless(time.passUntil(world::isReady, 30_000), "the nodes aren't ready after a lesser fault: %s", world);
+        Violation.unless(
+                time.passUntil(world::isReady, 30_000), "the nodes aren't ready after a lesser fault: %s", world);
         time.passMs(SETTLE_MS + time.random().nextLong(500));
         playCut();
     }
@@ -159,7 +160,12 @@ public final class CutOffNodes implements Scenario {
         String order = """
                 {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "s", "amount": 1000}]}""";
         world.client()
-                .call(machine, "PUT", path + "?wait=5", order, reply -> attempts.add(new Attempt(machine, path, reply)));
+                .call(
+                        machine,
+                        "PUT",
+                        path + "?wait=5",
+                        order,
+                        reply -> attempts.add(new Attempt(machine, path, reply)));
     }
 
     @Override
