@@ -8,4 +8,6 @@
 
 **Fix.** For an added gateway, the standard profile counts as none. That covers the entries of 0.5 too.
 
-**Test.** `FoundClosingTest.aGatewayThatIsAddedIsTriedToo`.
+**Since 0.7.** It [states](../stated-account.md) whether it closes keys, so the trial is gone.
+
+**Test.** `StatedClosingTest.soDoesAGatewayThatIsAdded`.

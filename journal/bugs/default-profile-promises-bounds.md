@@ -12,4 +12,6 @@ An adapter without the call is still taken to keep the protocol's bounds. [Waiti
 
 **Cost.** That of [closing keys](../closed-keys.md), and one request at each start and every ten minutes where the call is missing. A call whose closings are refused [goes by the bounds](found-closing-strands-payments-on-422.md).
 
-**Test.** `FoundClosingTest`, and the suites `found-closing-faults` and `found-closing-upgrade`.
+**Since 0.7.** The gateway [states its profile](../stated-account.md), so the trial is gone.
+
+**Test.** `StatedClosingTest`, and the suites `stated-closing-faults` and `stated-closing-upgrade`.

@@ -17,4 +17,6 @@ The earlier objection was that a provider may have archived the operation. The n
 
 **Cost.** Until the reference is on record, which happens once, a node that starts makes no gateway call while a ledger shard that it must read has no leader.
 
-**Test.** `GatewayIdentityTest.anotherAccountIsRefusedHoweverManyUpgradedNodesHaveIt` and the two after it, and `JournalCapturesTest`. A model-run test restarted a real cluster of 0.3.0 on this build, with all three nodes at an account with the same first id: all stayed unready and paid nothing, and they served again at the right one.
+**Since 0.7.** The same check decides which [account is bound](../stated-account.md), and `--confirm-gateway` is gone.
+
+**Test.** `BindingUpgradeTest.anotherAccountIsNotBound` and `JournalCapturesTest`. On 0.5, a model-run test restarted a real cluster of 0.3.0 with all three nodes at an account with the same first id: all stayed unready and paid nothing, and they served again at the right one.

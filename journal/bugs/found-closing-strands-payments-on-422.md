@@ -10,4 +10,6 @@
 
 **Cost.** Such a call is only as safe as at an adapter without closings.
 
-**Test.** `FoundClosingTest.aCallWhoseClosingsAreRefusedGoesByTheBoundsUnlessItsStoredErrorIsInDoubt`.
+**Since 0.7.** Closings are [stated](../stated-account.md) or never used, so no call falls back to the bounds.
+
+**Test.** `StatedClosingTest.aPayoutWhoseClosingsAreRefusedIsNeverMadeTwice`.

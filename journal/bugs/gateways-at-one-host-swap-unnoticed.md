@@ -10,4 +10,6 @@
 
 A cluster that 0.4 founded has no paths on record, so there each gateway must [show one of its holds](wrong-account-passes-identity.md). Release 0.4 can't list those, so during an upgrade from it nodes ask once all have been upgraded.
 
-**Test.** `KeySafetyTest.gatewaysAtOneHostDifferByTheirPaths`, and in `GatewayIdentityTest` `anotherPathIsAnotherAddressUnlessNoneIsOnRecord` and `withNoPathOnRecordAHoldTellsThemApart`.
+**Since 0.7.** A gateway at another place also states another [account](../stated-account.md).
+
+**Test.** `KeySafetyTest.gatewaysAtOneHostDifferByTheirPaths`, and `BindingUpgradeTest.whereNothingHasSettledTheAddressMustBeTheSame`.

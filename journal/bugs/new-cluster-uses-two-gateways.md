@@ -10,4 +10,6 @@
 
 **Cost.** A new cluster gets ready up to a second later, and makes its first payment only after one commit of the directory.
 
-**Test.** `GatewayIdentityTest.nothingIsSentUntilTheClusterHasTheAddressOnRecord`.
+**Since 0.7.** No node calls a gateway before [its account is bound](../stated-account.md), and the first binding holds.
+
+**Test.** `OtherAccountTest.everyRequestButThoseForTheProfileNamesTheAccount`, and the suite `swapped-account`.

@@ -8,4 +8,6 @@
 
 **Fix.** A parked hold takes its place too.
 
-**Test.** `OtherAccountTest.nodesWaitForTheAccountThatHasTheirHold`.
+**Since 0.7.** Only a cluster from an earlier release looks for a hold, to [bind its account](../stated-account.md).
+
+**Test.** `BindingUpgradeTest.whereNothingHasSettledItMustShowAnOpenHold`.

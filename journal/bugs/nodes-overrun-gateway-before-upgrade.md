@@ -29,4 +29,12 @@ Four real nodes of 0.4.0 were also restarted as 0.5, one in each 35 s, at three 
 
 **What is left.** Many nodes of 0.4 overrun a small gateway as they always did. With 15 of 30 upgraded, one seed still had 226 checkouts open 15 s after the load ended.
 
-**Tests.** The suite, and `ManyNodesBudgetTest.fewCallsAreRefusedBeforeTheUpgrade`.
+That rest is in the limiter of release 0.4, on nodes that still run it, so no later build can mend it. They read neither the shared budget nor a [stated rate](../stated-account.md). Three ways round it were weighed, and none was built:
+
+- Upgraded nodes could leave the whole gateway to the old ones. Fifteen old nodes at their floor of 8 a second already pass a gateway of 100.
+- The directory could take leaders off old nodes. The first upgraded node would then lead every shard, at the same peak.
+- This release could refuse to share a cluster with 0.4. That trades late payments at a peak for downtime in every such upgrade.
+
+No money moves twice, and no answer is wrong. The guide to upgrading says to do it outside a peak. Upgraded nodes keep to their share of a stated rate at any level.
+
+**Tests.** The suite, and `ManyNodesBudgetTest.fewCallsAreRefusedBeforeTheUpgrade`. `BindingUpgradeTest.aStatedRateHoldsBeforeTheLevelRises`.

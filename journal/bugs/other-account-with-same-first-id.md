@@ -11,4 +11,6 @@ The row's time would tell even two first bank transfers apart, but an adapter th
 
 **Cost.** A node reads 100 rows at its start, where it read one. Two accounts are still taken for one if their first ids are the same and neither has a reference in its first 100 rows.
 
-**Test.** `GatewayIdentityTest.anotherAccountThatNumbersItsOperationsAlikeIsRefused`.
+**Since 0.7.** Only a cluster from an earlier release compares rows, to [bind its account](../stated-account.md).
+
+**Test.** `BindingUpgradeTest.anotherAccountIsNotBound`.

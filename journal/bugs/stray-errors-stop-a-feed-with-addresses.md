@@ -11,7 +11,7 @@ A limit of 25 requests a second did the same, and so did 100 rows without an amo
 Only the end of such a page can mislead: an unquoted text can make two records of the last row, and two stray quotes one record of the last two. If the end is in doubt, one request for the last row settles the whole page.
 
 If a further request fails, the rows that are sure are handed over, and the iterator then throws `Settlements.Unfinished`, so no caller can take them for the feed's end.
-`FeedReader` keeps them and goes on from there. `GatewayIdentity` uses them if they reach its first reference. It, `FeedWitness` and `check-gateway` otherwise count a failed read.
+`FeedReader` keeps them and goes on from there. `RecordedIdentity` uses them if they reach its first reference. It, `FeedWitness` and `check-gateway` otherwise count a failed read.
 
 **Cost.** A page that isn't well-formed still costs a request for each doubtful row before its last flaw. An adapter that doesn't quote can have a forged row pass in the middle of a page, if it opens a quote that a later row's text closes: that page is valid CSV.
 

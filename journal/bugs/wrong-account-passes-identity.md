@@ -6,7 +6,7 @@
 
 **Cause.** An account is known by the first rows of its settlement feed. Until it has any, the address stands in.
 
-**Fix.** Whenever the feed's first rows can't tell accounts apart, the gateway must show one of the books' own operations by its id. With no row on record, a starting node asks the shards for an open hold there (`OpenHolds`).
+**The fix of 0.5 and 0.6.** Whenever the feed's first rows can't tell accounts apart, the gateway must show one of the books' own operations by its id. With no row on record, a starting node asks the shards for an open hold there (`OpenHolds`).
 If the first hundred rows have no reference, it asks for a capture, and else a hold. A gateway whose first reference is an earlier gateway's too turns unhealthy.
 
 We first meant to keep the first answered operation in the settings. A cluster from before would have none, and [the first upgraded node would name the account](first-upgraded-node-names-the-account.md).
@@ -23,8 +23,10 @@ Our first version also barred the feed in those cases, and counted keys that the
 
 **Cost.** Until something has settled at a gateway, a starting node calls it only once all shards have answered. In the three cases above, the right account can need `--confirm-gateway` too.
 
-**Open.** The address and the key are the same, both feeds are empty, and no authorization has ever been answered. One whose answer was lost then stays on its card at the first account, until it lapses. Nothing is charged twice.
+**What that left open.** The address and the key are the same, both feeds are empty, and no authorization has ever been answered. One whose answer was lost then stays on its card at the first account, until it lapses. Nothing is charged twice.
 The second account answers every request as the first would if the request had been lost. Refusing both would end the bug, but then a crash beside a cluster's first lost request would leave its checkout open until an operator came, and every checkout must end within a minute of a fault.
 A marking operation would tell them apart, but the protocol has none that is sure to be harmless.
 
-**Test.** `OtherAccountTest` and `GatewayIdentityTest`. There, `anUnusedAccountBehindTheSameAddressAndKeyIsRefused` is expected to fail.
+**Since 0.7.** Fixed by [the stated account](../stated-account.md). The gateway names its account before the first call, so the two histories differ.
+
+**Test.** `OtherAccountTest.anUnusedAccountBehindTheSameAddressAndKeyIsRefused`, and the suite `swapped-account`.

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import pay.tessaly.engine.gateway.GatewayRoster;
+import pay.tessaly.engine.legacy.BookedHolds;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Orchestrator;
@@ -31,7 +32,7 @@ record SagasAtGateway(SagaStateMachine sagas, GatewayRoster roster, int place) {
         long next = sagas instanceof Orchestrator shard
                 ? shard.parkedHolds().forEachOn(page, parked -> {
                     String id = parked.key();
-                    if (found.isEmpty() && shard.ownership().owns(id) && shard.isOpen(id)) {
+                    if (found.size() < 2 && shard.ownership().owns(id) && shard.isOpen(id)) {
                         consider(requireNonNull(shard.find(id)), found);
                     }
                 })
@@ -39,9 +40,14 @@ record SagasAtGateway(SagaStateMachine sagas, GatewayRoster roster, int place) {
         return Reply.of(out -> out.text(found.isEmpty() ? "" : found.getFirst()).number(next));
     }
 
+    /** {@link BookedHolds} needs one whose hold is known, so the next of those takes the first one's place. */
     private void consider(Saga saga, List<String> found) {
-        if (found.isEmpty() && isHere(saga)) {
-            found.add(saga.key());
+        if (found.size() < 2
+                && isHere(saga)
+                && (found.isEmpty()
+                        || (saga instanceof Checkout checkout
+                                && !BookedHolds.holdOf(checkout).isEmpty()))) {
+            found.addFirst(saga.key());
         }
     }
 

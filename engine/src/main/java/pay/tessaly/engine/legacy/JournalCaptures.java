@@ -22,15 +22,12 @@ public record JournalCaptures(Reactor reactor, int gateways) {
     private static final int GROWTH = 4;
     private static final int PAGE_ENTRIES = 1000;
 
-    /** @param id the gateway's */
-    public record Capture(OperationRef ref, String id) {}
-
     /**
      * It answers once, on the reactor.
      *
      * @param failed is run if the journal can't be read now
      */
-    public void find(int place, Consumer<Optional<Capture>> then, Runnable failed) {
+    public void find(int place, Consumer<Optional<BookedOperation>> then, Runnable failed) {
         new Search(place, then, failed).read(0, 0);
     }
 
@@ -38,11 +35,11 @@ public record JournalCaptures(Reactor reactor, int gateways) {
         private final List<Shard> ledgers = reactor.view().placement().shards(ShardKinds.LEDGER);
         private final long nowMs = reactor.loop().wallMs();
         private final int place;
-        private final Consumer<Optional<Capture>> then;
+        private final Consumer<Optional<BookedOperation>> then;
         private final Runnable failed;
         private Span period = new Span(nowMs - FIRST_PERIOD_MS, Long.MAX_VALUE);
 
-        Search(int place, Consumer<Optional<Capture>> then, Runnable failed) {
+        Search(int place, Consumer<Optional<BookedOperation>> then, Runnable failed) {
             this.place = place;
             this.then = then;
             this.failed = failed;
@@ -61,10 +58,10 @@ public record JournalCaptures(Reactor reactor, int gateways) {
         }
 
         private void take(JournalPage page, int ledger) {
-            Optional<Capture> found = page.rows().reversed().stream()
+            Optional<BookedOperation> found = page.rows().reversed().stream()
                     .map(row -> row.posted().entry())
                     .filter(this::isSaleHere)
-                    .map(sale -> new Capture(
+                    .map(sale -> new BookedOperation(
                             new OperationRef(OperationRef.Kind.CAPTURE, sale.checkout(), sale.seller(), 1),
                             sale.operation()))
                     .findFirst();

@@ -14,13 +14,14 @@ import pay.tessaly.engine.gateway.HttpGateway;
 import pay.tessaly.engine.gateway.HttpSettlements;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
+import pay.tessaly.engine.json.Json;
 
 /**
  * How releases before 0.7 knew a gateway. An upgraded or restored cluster binds an account only if it fits that record, or else a slip
  * during the upgrade would bind the wrong one for good, and open calls would move money again there.
  *
  * <p>The record is the id of the feed's first row, and the first reference in the feed, which no other account has. Without a reference,
- * the gateway must show the ledger's newest sale. Where nothing had settled, only the address is on record.
+ * the gateway must show the ledger's newest sale, or else an open hold. Where nothing had settled, only the address is on record.
  */
 public final class RecordedIdentity {
     /** How many rows were searched for one with a reference. Fees and bank transfers have none. */
@@ -83,7 +84,7 @@ public final class RecordedIdentity {
                     "isn't where the gateway answered an earlier release, and nothing has settled that could show it is the same"
                             + " account; have it answer at " + answeredAt + " until its account is bound");
         } else {
-            requireNewestSale();
+            requireBookedOperation();
         }
     }
 
@@ -105,7 +106,7 @@ public final class RecordedIdentity {
         } else if (hasReference) {
             then.accept(Verdict.FITS);
         } else {
-            requireNewestSale();
+            requireBookedOperation();
         }
     }
 
@@ -117,25 +118,31 @@ public final class RecordedIdentity {
         return row.seq() + " " + row.reference();
     }
 
-    private void requireNewestSale() {
+    private void requireBookedOperation() {
         Runnable failed = () -> then.accept(Verdict.UNKNOWN);
+        Runnable byHold = () -> BookedHolds.find(
+                reactor,
+                entry.place(),
+                hold -> hold.ifPresentOrElse(this::requireShown, () -> then.accept(Verdict.FITS)),
+                failed);
         new JournalCaptures(reactor, GatewayRoster.of(placement).founded())
-                .find(
-                        entry.place(),
-                        found -> found.ifPresentOrElse(
-                                sale -> feed.readReference(sale.id(), shown -> compareSale(sale, shown), failed),
-                                () -> then.accept(Verdict.FITS)),
-                        failed);
+                .find(entry.place(), sale -> sale.ifPresentOrElse(this::requireShown, byHold), failed);
     }
 
-    private void compareSale(JournalCaptures.Capture sale, String shown) {
-        if (shown.equals(new References(placement.clusterName()).reference(sale.ref()))) {
-            then.accept(Verdict.FITS);
-        } else {
-            differs(
-                    "doesn't show the capture %s of checkout %s, so it may be another account, and could move money twice; check its address and key"
-                            .formatted(sale.id(), sale.ref().owner()));
-        }
+    private void requireShown(BookedOperation own) {
+        String expected = new References(placement.clusterName()).reference(own.ref());
+        feed.readReference(
+                own.id(),
+                shown -> {
+                    if (shown.equals(expected)) {
+                        then.accept(Verdict.FITS);
+                    } else {
+                        differs(("doesn't show the %s %s of checkout %s, so it may be another account, and could move money twice;"
+                                        + " check its address and key")
+                                .formatted(Json.name(own.ref().kind()), own.id(), own.ref().owner()));
+                    }
+                },
+                () -> then.accept(Verdict.UNKNOWN));
     }
 
     private void differs(String why) {

@@ -65,6 +65,22 @@ abstract class AccountWorld {
         time.passMs(30_000);
     }
 
+    final void assertKeepsToSixCallsASecond() {
+        time.passMs(5000);
+        int before = world.gateway().operations().size();
+        long startedUs = time.nowUs();
+
+        for (int number = 0; number < 60; number++) {
+            order("c" + number, PLAIN);
+        }
+        time.passMs(5000);
+
+        // One second's worth may come at once.
+        int most = (int) (6 * ((time.nowUs() - startedUs) / 1_000_000 + 2));
+        assertThat(most).isLessThan(120);
+        assertThat(world.gateway().operations().size() - before).isBetween(2, most);
+    }
+
     final void assertUnready(String why) {
         assertThat(world.machines())
                 .allSatisfy(machine -> assertThat(machine.node().whyNotReady()).contains(why));

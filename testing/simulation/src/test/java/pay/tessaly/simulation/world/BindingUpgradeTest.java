@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.base.FeatureLevel;
@@ -73,6 +75,15 @@ class BindingUpgradeTest extends AccountWorld {
     }
 
     @Test
+    void aStatedRateHoldsBeforeTheLevelRises() {
+        world.gateway().state("{\"rate\": 6}");
+        found();
+
+        assertKeepsToSixCallsASecond();
+        assertThat(level()).isEqualTo(FeatureLevel.V0_6);
+    }
+
+    @Test
     void anUpgradeInAnOutageIsReadyAndBindsLater() {
         foundAndSell("mark first-reference");
         world.gateway().intercept(_ -> Response.NO_ANSWER);
@@ -113,6 +124,29 @@ class BindingUpgradeTest extends AccountWorld {
         time.passMs(10_000);
         assertThat(text("/v1/gateways/gateway-1", "account")).isEqualTo(right);
         assertThat(world.isReady()).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                PLAIN + ", \"capture\": \"manual\"",
+                "\"payment_method\": \"tok_3ds\", \"three_d_secure\": {\"return_url\": \"https://shop.example/\"}"
+            })
+    void whereNothingHasSettledItMustShowAnOpenHold(String fields) {
+        world.found();
+        configure("gateway-answered-at/0", "gateway-0");
+        order("c", fields);
+        time.passMs(120_000);
+        world.gateway().intercept(request -> DoubtWorld.isWrite(request) ? Response.NO_ANSWER : null);
+        IntStream.range(0, 12).forEach(number -> order("unanswered" + number, fields));
+        world.machines().forEach(Machine::kill);
+        world.gateway().intercept(request -> request.target().startsWith("/v1/operations/") ? DoubtWorld.json(404, "{}") : null);
+
+        upgradeAll();
+
+        assertUnready("doesn't show the authorization");
+        world.gateway().intercept(_ -> null);
+        assertThat(time.passUntil(world::isReady, 5000)).isTrue();
     }
 
     @Test

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Assertions;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.legacy.BookedOperation;
 import pay.tessaly.engine.legacy.JournalCaptures;
 import pay.tessaly.money.saga.GatewayNumber;
 
@@ -29,7 +30,7 @@ class JournalCapturesTest {
             time.passMs(order < 2 ? 300_000 : 70_000);
         }
 
-        JournalCaptures.Capture newest = newestAt(0, 1).orElseThrow();
+        BookedOperation newest = newestAt(0, 1).orElseThrow();
         var references = new References(world.placement().orElseThrow().clusterName());
         assertThat(newest.ref().owner()).isEqualTo("c2");
         assertThat(world.gateway().settlements())
@@ -39,9 +40,9 @@ class JournalCapturesTest {
                 .contains("c0");
     }
 
-    private Optional<JournalCaptures.Capture> newestAt(int place, int gateways) {
+    private Optional<BookedOperation> newestAt(int place, int gateways) {
         Reactor reactor = world.anyMachine().node().reactors().getFirst();
-        List<Optional<JournalCaptures.Capture>> found = new ArrayList<>();
+        List<Optional<BookedOperation>> found = new ArrayList<>();
         reactor.loop().execute(() -> new JournalCaptures(reactor, gateways).find(place, found::add, Assertions::fail));
         assertThat(time.passUntil(() -> !found.isEmpty(), 10_000)).isTrue();
         return found.getFirst();

@@ -114,6 +114,24 @@ class StatedTermsTest extends AccountWorld {
     }
 
     @Test
+    void aStartNeedsNoFeed() {
+        found();
+        order("before", PLAIN);
+        time.passMs(10_000);
+        world.gateway().intercept(request -> request.target().startsWith("/v1/settlements") ? Response.NO_ANSWER : null);
+
+        for (Machine machine : world.machines()) {
+            machine.kill();
+            machine.start();
+            time.passMs(30_000);
+        }
+        order("after", PLAIN);
+        time.passMs(5000);
+
+        assertThat(text("/v1/checkouts/after", "status")).isEqualTo("completed");
+    }
+
+    @Test
     void flagsOnlyWeakenIt() {
         world.declare(new GatewayProfile(1000, 9000, true, true, Set.of(GatewayProfile.Feature.CLOSES_KEYS)));
         world.gateway().state("{\"key_ttl_ms\": 600000, \"closes_keys\": false, \"lists_captures\": false}");
@@ -154,19 +172,8 @@ class StatedTermsTest extends AccountWorld {
     void theNodesKeepToAStatedRate() {
         world.gateway().state("{\"rate\": 6}");
         found();
-        time.passMs(5000);
-        int before = world.gateway().operations().size();
-        long startedUs = time.nowUs();
 
-        for (int number = 0; number < 60; number++) {
-            order("c" + number, PLAIN);
-        }
-        time.passMs(5000);
-
-        // One second's worth may come at once.
-        int most = (int) (6 * ((time.nowUs() - startedUs) / 1_000_000 + 2));
-        assertThat(most).isLessThan(120);
-        assertThat(world.gateway().operations().size() - before).isBetween(2, most);
+        assertKeepsToSixCallsASecond();
     }
 
     @Test
