@@ -38,6 +38,7 @@ An old cluster with two names for one account binds the one in use, or else the 
 
 - The bindings are derived from the placement, and their reader asked the placement for the derived roster. The cache is a `ConcurrentHashMap`, which throws on such a nested update only when two keys share a bin, so founding hung in some test processes and not in others.
 - The scheduler copied the lifetime of keys once a second. A first call could have gone by the flag's 24 hours where the gateway had just stated one minute. It now follows at once.
+- A model-run upgrade of real 0.6.0 nodes showed that a node which had waited for its adapter turned ready as soon as any profile came, before that account was compared with the record. It made no call there, but a rollout would have gone on. A new profile now restarts the wait.
 
 ## Cost
 

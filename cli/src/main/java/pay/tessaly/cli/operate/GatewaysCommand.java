@@ -115,7 +115,14 @@ public final class GatewaysCommand extends RemoteCommand {
     @Command(description = "List the gateways, with their health as one node sees it.")
     void list() throws InterruptedException {
         output.list(
-                remote().get("/v1/gateways").path("gateways"), "number", "name", "state", "url", "account", "healthy", "problem");
+                remote().get("/v1/gateways").path("gateways"),
+                "number",
+                "name",
+                "state",
+                "url",
+                "account",
+                "healthy",
+                "problem");
     }
 
     private void put(String name, Map<String, Object> body) throws InterruptedException {

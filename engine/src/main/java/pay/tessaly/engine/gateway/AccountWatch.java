@@ -19,7 +19,7 @@ final class AccountWatch {
     private static final int FAILURES_FOR_OUTAGE = 2;
 
     /** So are this many seconds of silence, however long a read may take. */
-    private static final int SILENT_READS_FOR_OUTAGE = 8;
+    private static final int SECONDS_FOR_OUTAGE = 8;
 
     /** A proxy's stray 404 mustn't stop the payments of a gateway that has served its profile. */
     private static final int MISSES_FOR_NO_PROFILE = 3;
@@ -42,6 +42,7 @@ final class AccountWatch {
     private boolean isComparing;
     private long readAtMs;
     private int reads;
+    private int secondsWaited;
     private int latestHeard;
     private int failures;
     private int misses;
@@ -49,7 +50,7 @@ final class AccountWatch {
     /**
      * @param mayStartEmpty see {@link GatewaySettings}
      * @param mayBind false while another name has the better claim to the account
-     * @param changed runs when {@link #fault} or {@link #wasTried} may have
+     * @param changed runs when an answer may have changed {@link #fault} or {@link #wasTried}
      */
     AccountWatch(
             Reactor reactor,
@@ -104,7 +105,7 @@ final class AccountWatch {
     }
 
     boolean wasTried() {
-        return isOpen || !fault.isEmpty() || failures >= FAILURES_FOR_OUTAGE || reads >= SILENT_READS_FOR_OUTAGE;
+        return isOpen || !fault.isEmpty() || failures >= FAILURES_FOR_OUTAGE || secondsWaited >= SECONDS_FOR_OUTAGE;
     }
 
     /** Called every second. Reads may overlap, so that a lost one doesn't hold every payment up. */
@@ -125,9 +126,7 @@ final class AccountWatch {
                     READ_TIMEOUT_MS,
                     answer -> hear(read, ProfileReading.of(answer)));
         }
-        if (reads == SILENT_READS_FOR_OUTAGE) {
-            changed.run();
-        }
+        secondsWaited = Math.min(secondsWaited + 1, SECONDS_FOR_OUTAGE);
     }
 
     private void hear(int read, ProfileReading reading) {
@@ -143,7 +142,12 @@ final class AccountWatch {
     private void take(ProfileReading reading) {
         switch (reading) {
             case ProfileReading.Served(StatedProfile profile) -> {
-                fault = isComparing || (profile.equals(stated) && !isOpen) ? fault : "";
+                if (!profile.equals(stated)) {
+                    // A waiting node mustn't pass for ready before this account has been judged.
+                    fault = "";
+                    failures = 0;
+                    secondsWaited = 0;
+                }
                 stated = profile;
                 terms = null;
                 misses = 0;

@@ -137,9 +137,13 @@ public final class RecordedIdentity {
                     if (shown.equals(expected)) {
                         then.accept(Verdict.FITS);
                     } else {
-                        differs(("doesn't show the %s %s of checkout %s, so it may be another account, and could move money twice;"
-                                        + " check its address and key")
-                                .formatted(Json.name(own.ref().kind()), own.id(), own.ref().owner()));
+                        differs(
+                                ("doesn't show the %s %s of checkout %s, so it may be another account, and could move money twice;"
+                                                + " check its address and key")
+                                        .formatted(
+                                                Json.name(own.ref().kind()),
+                                                own.id(),
+                                                own.ref().owner()));
                     }
                 },
                 () -> then.accept(Verdict.UNKNOWN));

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.placement.Shard;
@@ -72,6 +72,19 @@ class BindingUpgradeTest extends AccountWorld {
         time.passMs(10_000);
         assertThat(world.isReady()).isTrue();
         assertThat(level()).isEqualTo(FeatureLevel.LATEST);
+    }
+
+    @Test
+    void anAdapterThatComesLateWithAnotherAccountMakesNoNodeReady() {
+        foundAndSell("mark first-reference");
+        world.gateway().state("{\"withheld\": true}");
+        upgradeAll();
+
+        world.gateway().state("{\"withheld\": false, \"account\": \"wrong\"}");
+        world.gateway().intercept(request -> DoubtWorld.pageOf(feed.replace("op_", "other_"), request));
+        time.passMs(20_000);
+
+        assertUnready("has another settlement feed");
     }
 
     @Test
@@ -140,7 +153,9 @@ class BindingUpgradeTest extends AccountWorld {
         world.gateway().intercept(request -> DoubtWorld.isWrite(request) ? Response.NO_ANSWER : null);
         IntStream.range(0, 12).forEach(number -> order("unanswered" + number, fields));
         world.machines().forEach(Machine::kill);
-        world.gateway().intercept(request -> request.target().startsWith("/v1/operations/") ? DoubtWorld.json(404, "{}") : null);
+        world.gateway()
+                .intercept(
+                        request -> request.target().startsWith("/v1/operations/") ? DoubtWorld.json(404, "{}") : null);
 
         upgradeAll();
 

@@ -118,7 +118,8 @@ class StatedTermsTest extends AccountWorld {
         found();
         order("before", PLAIN);
         time.passMs(10_000);
-        world.gateway().intercept(request -> request.target().startsWith("/v1/settlements") ? Response.NO_ANSWER : null);
+        world.gateway()
+                .intercept(request -> request.target().startsWith("/v1/settlements") ? Response.NO_ANSWER : null);
 
         for (Machine machine : world.machines()) {
             machine.kill();
