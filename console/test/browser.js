@@ -3,7 +3,7 @@
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
 import { once } from "node:events";
-import { existsSync, mkdtempSync, readFileSync, rmSync } from "node:fs";
+import { existsSync, mkdtempSync, readFileSync, readdirSync, rmSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { delimiter, join } from "node:path";
 import { createInterface } from "node:readline";
@@ -76,6 +76,20 @@ export async function simulate(what, body) {
 }
 
 export const otherNode = () => base.replace(/\d+$/, (port) => String(Number(port) + 1));
+
+/** The process of one of the nodes that this `tpay up` has started. @param {string} node */
+export function pidOf(node) {
+  const children = readdirSync(`/proc/${up.pid}/task`).flatMap((thread) =>
+    existsSync(`/proc/${up.pid}/task/${thread}`)
+      ? readFileSync(`/proc/${up.pid}/task/${thread}/children`, "utf8").split(" ")
+      : [],
+  );
+  const pid = children.find(
+    (each) => each && readFileSync(`/proc/${each}/cmdline`, "utf8").includes(join(folder, node)),
+  );
+  assert.ok(pid, `${node} isn't running`);
+  return Number(pid);
+}
 
 /** @type {(node: string, place: string, work: (tab: typeof page) => Promise<void>) => Promise<void>} */
 export async function inAnotherTab(node, place, work) {

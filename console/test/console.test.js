@@ -11,8 +11,10 @@ import { assertCountsAreUnknown, healthTests } from "./health.js";
 import { onCallTests } from "./on-call.js";
 import { statementTests } from "./statements.js";
 import { remainderTests } from "./remainders.js";
+import { reviewTests } from "./reviews.js";
 import { sumTests } from "./sums.js";
 import { trueWordsTests } from "./true-words.js";
+import { waitTests } from "./waits.js";
 
 test("signing in takes a valid key, and so do the sandbox's controls", async () => {
   assert.equal((await fetch(`${base}/v1/sandbox`, { method: "PUT", body: '{"kill": "n2"}' })).status, 401);
@@ -162,6 +164,8 @@ statementTests();
 remainderTests();
 failureTests();
 onCallTests();
+reviewTests();
+waitTests();
 
 test("kill a node and watch it come back", async () => {
   await open("Sandbox");
@@ -206,6 +210,7 @@ test("a support key finds an order by its shopper, and gives back all of it", as
   assert.equal(await page.getByText("tok_hidden").count(), 0);
   assert.equal(await page.getByRole("link", { name: "Ledger" }).count(), 0);
   assert.equal(await page.getByRole("link", { name: /^Shard/ }).count(), 0);
+  assert.equal(await page.locator('a[href^="#/sellers"]').count(), 0);
 });
 
 test("a support key is led to another node, and is told when it was revoked", async () => {

@@ -46,7 +46,7 @@ export function failureTests() {
     ])) {
       await visit(`${place}/unseen`);
       await press(opener);
-      await page.getByLabel(label).fill(opener === "Refund" ? "10" : "50");
+      await page.getByLabel(label).fill("10");
       const heldUp = holdUp(/payout-holds\/hold-|console-.*wait/);
       await agree();
       const write = await heldUp;
@@ -54,12 +54,14 @@ export function failureTests() {
       await open("Ledger");
       if (opener === "Refund") {
         await api("PUT", "/v1/checkouts/unseen/refunds/meanwhile?wait=60", { seller: "unseen", amount: 1 });
+      } else if (opener === "Pay out USD") {
+        await api("PUT", "/v1/sellers/unseen/payouts/meanwhile?wait=60", { currency: "USD", amount: 1 });
       }
       await (label === "Reason" ? write.abort() : write.continue());
     }
     await page.locator(".toast.failed").nth(2).waitFor();
     await dismiss(/Hold the payouts of unseen.*didn't answer/);
-    await dismiss(/Pay out to unseen.*Nothing was paid: only \$10\.00 is left/);
+    await dismiss(/Pay out to unseen.*Nothing was paid: only \$9\.99 is left/);
     await dismiss(/Refund checkout unseen.*Nothing was paid/);
   });
 

@@ -5,7 +5,7 @@ import { test } from "node:test";
 import { api, open, page, see, sell, visit } from "./browser.js";
 
 /** @param {string} label */
-const figure = (label) => page.locator(".figure").filter({ has: page.getByText(label, { exact: true }) });
+export const figure = (label) => page.locator(".figure").filter({ has: page.getByText(label, { exact: true }) });
 
 /** Changes the node's answers on their way to the page. @type {(path: string, change: (answer: any) => void) => Promise<unknown>} */
 export const alter = (path, change) =>

@@ -17,6 +17,7 @@ import {
   until,
   visit,
 } from "./browser.js";
+import { figure } from "./health.js";
 
 /** @param {RegExp} name */
 const row = (name) => page.getByRole("row", { name });
@@ -29,6 +30,23 @@ export function onCallTests() {
     await api("PUT", "/v1/payout-runs/kroner", { currency: "NOK" });
     await visit("payouts/kroner");
     await row(/10\.00.*Paid nordic gateway-1/).waitFor();
+  });
+
+  test("a run and the list of runs show the returns beyond its first page of payouts", async () => {
+    const legs = Array.from({ length: 30 }, (_, number) => ({ seller: `paged-${number}`, amount: 1000 }));
+    await sell("paged", { currency: "HKD", legs });
+    await api("PUT", "/v1/payout-runs/paged", { currency: "HKD" });
+    await until("/v1/payout-runs/paged", ({ status }) => status === "completed");
+    const { payouts } = await api("GET", "/v1/payout-runs/paged/payouts?limit=100");
+    for (const { seller } of payouts.slice(-2)) {
+      const { entries } = await api("GET", `/v1/sellers/${seller}/statement?currency=HKD`);
+      await simulate("payout-returns", { operation: entries.at(-1).gateway_operation, amount: 350 });
+    }
+    await visit("payouts/paged");
+    await figure("Came back").getByText("HK$7.00").waitFor();
+    await figure("Came back").getByText("2 payouts").waitFor();
+    await visit("payouts");
+    await row(/paged HK\$7\.00 of 2 payouts came back/).waitFor();
   });
 
   test("filter the chargebacks, and take one over", async () => {

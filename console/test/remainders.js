@@ -6,10 +6,11 @@ import { alter } from "./health.js";
 import { agree, api, closed, page, press, see, sell, simulate, until, visit } from "./browser.js";
 
 /** @param {string} id */
-const firstCaptureOf = async (id) => (await api("GET", `/v1/checkouts/${id}/timeline`)).operations[1].gateway_operation;
+export const firstCaptureOf = async (id) =>
+  (await api("GET", `/v1/checkouts/${id}/timeline`)).operations[1].gateway_operation;
 
 /** @type {(opener: string, label: string, amount: string, shown: RegExp) => Promise<void>} */
-async function review(opener, label, amount, shown) {
+export async function review(opener, label, amount, shown) {
   await press(opener);
   await page.getByLabel(label).fill(amount);
   await press("Review");

@@ -74,7 +74,7 @@ export function statementTests() {
     await whileDisputed("cardless", 600, async () => {
       await visit("checkouts/cardless");
       await press("Give back all");
-      await page.getByRole("dialog").getByText("What was charged back comes off the card's part").waitFor();
+      await page.getByRole("dialog").getByText("goes back to gifts, and nothing to the card").waitFor();
       await press("Close");
     });
   });

@@ -47,7 +47,7 @@ export function trueWordsTests() {
     }
     assert.deepEqual(listed.sort(), sellers.sort());
     await visit(`payouts/${id}`);
-    await see(/Never reached \d+ of \d+ accounts/);
+    await see("Never reached 31 of 31 sellers with an account in SEK");
     await page
       .getByRole("row", { name: /SEK\s10\.00 Canceled left-/ })
       .nth(24)

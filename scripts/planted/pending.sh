@@ -13,3 +13,4 @@ plant released-on-standby lost-releases leader/TimedReleases '&& !isStandingBy()
 plant release-ignores-changes pending pending/FundsRecords 'later == null ? sold' 'true ? sold'
 plant old-legs-forgotten pending-upgrade pending/FundsRecords 'hasNamedLegs &= !journal.isEmpty()' 'hasNamedLegs = false'
 plant release-not-listed pending pending/FundsRecords 'changed.kind() == Stored.RELEASE' false
+plant run-forgets-returns pending ledger/RunReturns 'ledger.isMadeByRun(payout.key())' false

@@ -7,3 +7,4 @@ plant old-record-found support search/Search 'isLatest(item) ?' 'true ?'
 plant index-lag-hidden support search/Search 'step < CATCH_UP_STEPS' false 'indexer.behindBytes() == 0' true
 plant old-refunds-unshown support-upgrade-0.2 saga/Sagas 'item.position() < oldEnd' false
 plant return-is-not-indexed reconcile reconcile/PayoutBooks 'shard.index(fact.id(), key);' ''
+plant ended-hold-is-listed console leader/Inspector ' && current(id).isIdle()' ''

@@ -1,15 +1,17 @@
 // Everything that moves money.
 
-/** @import { Field } from "./dialog.js" */
+/** @import { Effect, Field } from "./dialog.js" */
 /** @import { Amount, Checkout, Leg, Refund, Run, Tally, Timeline, Transfer } from "./types.js" */
 import { atMost, minorUnits, spelledOut } from "./amounts.js";
 import { call, get, session, url } from "./api.js";
+import { CANCEL_SAVED, sendCancel } from "./cancels.js";
 import { ask, choice, input } from "./dialog.js";
 import { h } from "./dom.js";
 import { money, plural, words } from "./format.js";
 import { readHolds } from "./holds.js";
 import { Once } from "./once.js";
 import { notice } from "./parts.js";
+import { checkShares, readLegPreview, readPreview, recipients } from "./preview.js";
 import { isCaptured, leftOf, refundableOf, withLateFailures } from "./refunded.js";
 import { division, nameOf, shareFields, sharesIn } from "./shares.js";
 import { followed } from "./toasts.js";
@@ -54,8 +56,32 @@ const leftAt = (legs, seller) => leftOf(/** @type {Leg} */ (legs.find((leg) => n
 /** Only the checkout's list of refunds says so. @type {(saved: Transfer, listed: Refund[]) => boolean} */
 const hasFailedLate = (saved, listed) => listed.some((each) => each.id === saved.id && each.failed_late);
 
+/** @type {(checkout: Checkout, seller: string, amount: number, stated: ReturnType<typeof sharesIn>) => Effect} */
+function refundEffect({ id, legs, currency }, seller, amount, stated) {
+  atMost(amount, leftAt(legs, seller), currency);
+  if (stated.total > amount) {
+    throw new Error(`the fee, the tax and the platform's part come to more than ${money(amount, currency)}`);
+  }
+  const isFunded = legs.some((leg) => nameOf(leg) === seller && leg.funding);
+  const text = `goes back to the shopper, from the leg of ${seller}.${stated.text}`;
+  const check = async () => {
+    const leg = await readLegPreview(id, seller, amount);
+    checkShares(leg, stated.amounts, currency);
+    atMost(amount, leg?.amount ?? amount, currency);
+    const whom = isFunded && recipients(leg && [leg], currency);
+    return whom ? whom + stated.text : text;
+  };
+  return {
+    sum: spelledOut(amount, currency),
+    text,
+    verb: `Refund ${money(amount, currency)}`,
+    check: isFunded || stated.total > 0 ? check : undefined,
+  };
+}
+
 /** @type {(checkout: Checkout, refunds: Refund[]) => void} */
-export function refund({ id, legs, currency }, refunds) {
+export function refund(checkout, refunds) {
+  const { id, legs, currency } = checkout;
   const once = new Once("refund", url`/v1/checkouts/${id}/refunds`, (saved) => `of ${money(saved.amount, currency)}`, {
     fateOf: (saved) => (hasFailedLate(saved, refunds) ? "failed later, and the shopper didn't get it" : undefined),
   });
@@ -73,16 +99,7 @@ export function refund({ id, legs, currency }, refunds) {
       title: `Refund checkout ${id}`,
       lead: "The fee and the tax go back in proportion, unless you give them. A refund can't be undone.",
       fields: [once.element, sellers, input(`Amount in ${currency}`, "amount"), ...shareFields(), reasonField()],
-      effect: (field) => ({
-        sum: spelledOut(atMost(amountIn(field), leftAt(legs, field("seller")), currency), currency),
-        text:
-          (division(
-            legs.filter((leg) => nameOf(leg) === field("seller")).map((leg) => leg.capture ?? leg),
-            amountIn(field),
-            currency,
-          ) || `goes back to the shopper, from the leg of ${field("seller")}.`) + sharesIn(field, currency).text,
-        verb: `Refund ${money(amountIn(field), currency)}`,
-      }),
+      effect: (field) => refundEffect(checkout, field("seller"), amountIn(field), sharesIn(field, currency)),
     },
     async (field) => {
       const [seller, amount] = [field("seller"), amountIn(field)];
@@ -98,11 +115,16 @@ export function refund({ id, legs, currency }, refunds) {
 
 const reasonField = () => input("Reason (optional)", "reason", "", false);
 
-/** @type {(checkout: Timeline, refunds: Refund[]) => void} */
-export function refundAll(checkout, refunds) {
+/** @type {(checkout: Timeline, refunds: Refund[]) => Promise<void>} */
+export async function refundAll(checkout, refunds) {
   const { id, currency } = checkout;
-  const shown = refundableOf(checkout);
-  const sold = checkout.legs.filter(isCaptured).map((leg) => leg.capture ?? leg);
+  const place = location.hash;
+  const isFunded = checkout.legs.some((leg) => isCaptured(leg) && leg.funding);
+  const preview = isFunded ? await readPreview(id) : [];
+  if (location.hash !== place || document.querySelector("dialog")) {
+    return;
+  }
+  const shown = isFunded && preview ? preview.reduce((all, leg) => all + leg.amount, 0) : refundableOf(checkout);
   const list = url`/v1/checkouts/${id}/full-refunds`;
   /** @type {Once<Transfer & {refunds: Refund[]}>} */
   const once = new Once("refund", list, (saved) => `of all that remained, ${money(saved.amount, currency)},`, {
@@ -123,7 +145,7 @@ export function refundAll(checkout, refunds) {
       fields: [once.element, reasonField()],
       effect: {
         sum: spelledOut(shown, currency),
-        text: division(sold, shown, currency) || "goes back to the shopper.",
+        text: recipients(preview, currency) || "goes back to the shopper.",
         verb: `Give back ${money(shown, currency)}`,
       },
     },
@@ -156,8 +178,10 @@ function signaled({ id, status, reason = "", decline_code, finished_at }, action
   if (action === "cancel" && status === "completed") {
     throw new Error("the checkout was completed first, so the shopper is charged; refund it instead");
   }
-  const done = action === "capture" ? "captured" : "canceled";
-  return finished_at ? `The checkout ${id} is ${done}.` : `The ${action} is under way.`;
+  if (finished_at) {
+    return `The checkout ${id} is ${action === "capture" ? "captured" : "canceled"}.`;
+  }
+  return action === "capture" ? "The capture is under way." : CANCEL_SAVED;
 }
 
 /** @type {(checkout: Checkout, action: "capture" | "cancel") => void} */
@@ -177,8 +201,11 @@ export function signal({ id, legs, total, currency }, action) {
   }[action];
   const path = url`/v1/checkouts/${id}`;
   const effect = { sum: spelledOut(total, currency), text: division(legs, total, currency) || text, verb };
+  /** @type {() => Promise<Checkout>} */
+  const send = () =>
+    action === "cancel" ? sendCancel(id, `${path}/cancel${WAIT}`) : call("POST", `${path}/capture${WAIT}`);
   ask({ title, lead, effect }, async () =>
-    followed(/** @type {Checkout} */ (await call("POST", `${path}/${action}${WAIT}`)), {
+    followed(await send(), {
       subject: title,
       path,
       isOpen: ({ status, finished_at }) => !finished_at && (action === "cancel" || status !== "compensating"),
@@ -229,7 +256,7 @@ export function payOut(seller, currency, payable) {
       lead: `${money(payable, currency)} is payable. A payout can't be undone.`,
       fields: [once.element, coverNotice(payable, currency), input(`Amount in ${currency}`, "amount")],
       effect: (field) => ({
-        sum: spelledOut(amountIn(field), currency),
+        sum: spelledOut(atMost(amountIn(field), payable > 0 ? payable : 0, currency), currency),
         text: `goes to the bank of ${seller}.`,
         verb: `Pay out ${money(amountIn(field), currency)}`,
       }),

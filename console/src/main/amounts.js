@@ -107,10 +107,10 @@ export function minorUnits(typed, currency, least = 1) {
   return amount;
 }
 
-/** @type {(amount: number, most: number, currency: string) => number} */
-export function atMost(amount, most, currency) {
+/** @type {(amount: number, most: number | bigint, currency: string, what?: string) => number} */
+export function atMost(amount, most, currency, what = "amount") {
   if (amount > most) {
-    throw new Error(`the amount is too large: only ${money(most, currency)} is left`);
+    throw new Error(`the ${what} is too large: only ${money(most, currency)} is left`);
   }
   return amount;
 }

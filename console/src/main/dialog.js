@@ -15,6 +15,7 @@ import { CHANGED, tellFailure, tellSuccess } from "./toasts.js";
  * @property {string} [sum]
  * @property {string} text
  * @property {string} verb for the button
+ * @property {() => Promise<string | void>} [check] asks the cluster before it is shown. It may throw, or give a better text
  */
 
 /**
@@ -66,7 +67,7 @@ export function ask(question, action) {
       }
       dialog.close();
     } catch (failure) {
-      error.textContent = sentence(failure);
+      showError(error, failure);
       if (!dialog.open) {
         tellFailure(title, failure);
       }
@@ -84,6 +85,12 @@ export function ask(question, action) {
   addEventListener("hashchange", () => dialog.close(), { once: true });
   document.body.append(dialog);
   dialog.showModal();
+}
+
+/** In a low window the dialog scrolls, and the error is at its end. @type {(error: Element, failure: unknown) => void} */
+function showError(error, failure) {
+  error.textContent = sentence(failure);
+  error.nextElementSibling?.scrollIntoView({ block: "nearest" });
 }
 
 /** @typedef {{shown?: Element, buttons: Element[], submit: () => unknown, edit?: () => unknown}} Controls */
@@ -113,21 +120,28 @@ function withEffect(effect, run, error) {
   const current = () => (typeof effect === "function" ? effect(fieldsAround(shown)) : effect);
   let agreed = "";
   /** @param {Effect} [next] */
-  const show = (next) => {
+  const show = (next, text = next?.text) => {
     agreed = next ? JSON.stringify(next) : "";
-    shown.replaceChildren(...(next ? [h("strong", {}, next.sum), h("p", {}, next.text)] : []));
+    shown.replaceChildren(...(next ? [h("strong", {}, next.sum), h("p", {}, text)] : []));
     confirm.textContent = next?.verb ?? "";
     confirm.toggleAttribute("hidden", !next);
     review.toggleAttribute("hidden", Boolean(next));
   };
-  const submit = () => {
+  const submit = async () => {
     try {
-      show(current());
-      error.textContent = "";
-      shown.tabIndex = -1;
-      shown.focus();
+      const next = current();
+      const text = next.check && (await next.check());
+      // The fields may have changed meanwhile.
+      if (JSON.stringify(current()) === JSON.stringify(next)) {
+        show(next, text || next.text);
+        error.textContent = "";
+        shown.tabIndex = -1;
+        shown.focus();
+        confirm.scrollIntoView({ block: "nearest" });
+      }
     } catch (failure) {
-      error.textContent = sentence(failure);
+      show();
+      showError(error, failure);
     }
   };
   const edit = () => {

@@ -6,6 +6,7 @@
 import { may } from "./actions.js";
 import { atMost, minorUnits, spelledOut } from "./amounts.js";
 import { call, url } from "./api.js";
+import { CANCEL_SAVED, sendCancel } from "./cancels.js";
 import { ask, input } from "./dialog.js";
 import { h } from "./dom.js";
 import { money } from "./format.js";
@@ -30,7 +31,7 @@ function outcome(subject, answer, seller, wanted) {
       if (status !== wanted && !isOpen(now)) {
         throw new Error(`the leg wasn't ${wanted}: it is ${status}${decline_code ? ` (${decline_code})` : ""}`);
       }
-      return `The leg of ${seller} is ${status}.`;
+      return wanted === "canceled" && isOpen(now) ? CANCEL_SAVED : `The leg of ${seller} is ${status}.`;
     },
   });
 }
@@ -78,7 +79,7 @@ function cancel({ id, currency }, leg) {
     async () =>
       outcome(
         `${title} in ${id}`,
-        await call("POST", url`/v1/checkouts/${id}/legs/${seller}/cancel`),
+        await sendCancel(id, url`/v1/checkouts/${id}/legs/${seller}/cancel`),
         seller,
         "canceled",
       ),

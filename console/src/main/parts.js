@@ -2,7 +2,7 @@
 
 /** @import { Child } from "./dom.js" */
 /** @import { Amount, Paged, Tone } from "./types.js" */
-import { search, url } from "./api.js";
+import { search, session, url } from "./api.js";
 import { form, h } from "./dom.js";
 import { codeOf, money, words } from "./format.js";
 import { icon } from "./icons.js";
@@ -40,8 +40,9 @@ export const name = (id) => h("span.name", {}, id);
 /** @param {string} id */
 export const checkoutLink = (id) => h("a.id", { href: url`#/checkouts/${id}` }, id);
 
-/** @type {(id: string, currency: string | undefined) => Element} */
-export const sellerLink = (id, currency) => h("a.id", { href: url`#/sellers/${id}` + search({ currency }) }, id);
+/** A support key has no sellers' pages. @type {(id: string, currency: string | undefined) => Element} */
+export const sellerLink = (id, currency) =>
+  session.scope === "support" ? name(id) : h("a.id", { href: url`#/sellers/${id}` + search({ currency }) }, id);
 
 /** @type {(label: string, onclick: (event: Event) => unknown, kind?: string, disabled?: boolean) => Element} */
 export const button = (label, onclick, kind = "", disabled = false) =>

@@ -27,29 +27,37 @@ export const tenders = ({ funding, card_amount }, currency) =>
     ),
   );
 
-/**
- * Who pays or gets some of these legs' money, as a sentence. It is empty if that is the card alone.
- *
- * @type {(legs: (Funded & {amount: number, charged_back?: number})[], amount: number, currency: string) => string}
- */
-export function division(legs, amount, currency) {
-  const whole = legs.reduce((all, leg) => all + leg.amount, 0);
+/** @typedef {{source: string, amount: number}} Part */
+
+/** Of the card and each source that has any of these legs' money. @type {(legs: (Funded & {amount: number})[]) => Part[]} */
+export function partsOf(legs) {
   const parts = new Map([
     ["the card", legs.reduce((all, leg) => all + (leg.funding ? (leg.card_amount ?? 0) : leg.amount), 0)],
   ]);
   for (const share of legs.flatMap((leg) => leg.funding ?? [])) {
     parts.set(share.source, (parts.get(share.source) ?? 0) + share.amount);
   }
-  if (parts.size === 1) {
-    return "";
+  return [...parts].map(([source, amount]) => ({ source, amount })).filter(({ amount }) => amount > 0);
+}
+
+/** @type {(parts: Part[], currency: string) => string} */
+export const listed = (parts, currency) =>
+  parts.map(({ source, amount }) => `${source} ${money(amount, currency)}`).join(", ");
+
+/**
+ * Who pays some of these legs' money, as a sentence. It is empty if that is the card alone.
+ *
+ * @type {(legs: (Funded & {amount: number})[], amount: number, currency: string) => string}
+ */
+export function division(legs, amount, currency) {
+  const parts = partsOf(legs);
+  const whole = legs.reduce((all, leg) => all + leg.amount, 0);
+  if (parts.length === 1) {
+    return legs.some((leg) => leg.funding) ? `is all the part of ${parts[0]?.source}. The card has none.` : "";
   }
-  if (legs.some((leg) => leg.charged_back)) {
-    return `goes back to those of ${[...parts.keys()].join(" and ")} that have something left. What was charged back comes off the card's part.`;
-  }
-  // What a part gives each depends on the leg's earlier refunds and chargebacks, so no figure is guessed.
   return amount === whole
-    ? `is divided: ${[...parts].map(([who, part]) => `${who} ${money(part, currency)}`).join(", ")}.`
-    : `is divided between ${[...parts.keys()].join(" and ")}. The card's part of the whole ${money(whole, currency)} is ${money(parts.get("the card") ?? 0, currency)}.`;
+    ? `is divided: ${listed(parts, currency)}.`
+    : `is divided in proportion to the whole, which is: ${listed(parts, currency)}.`;
 }
 
 const SHARES = [
@@ -60,7 +68,7 @@ const SHARES = [
 
 export const shareFields = () => SHARES.map(({ field, label }) => input(`${label} (optional)`, field, "", false));
 
-/** Those that are filled in, for a request and in words. @type {(typed: Field, currency: string) => {amounts: Record<string, number>, text: string}} */
+/** Those that are filled in, for a request and in words. @type {(typed: Field, currency: string) => {amounts: Record<string, number>, total: number, text: string}} */
 export function sharesIn(typed, currency) {
   const given = SHARES.filter(({ field }) => typed(field).trim()).map((share) => ({
     ...share,
@@ -68,6 +76,7 @@ export function sharesIn(typed, currency) {
   }));
   return {
     amounts: Object.fromEntries(given.map(({ field, amount }) => [field, amount])),
+    total: given.reduce((all, { amount }) => all + amount, 0),
     text: given.map(({ amount, words }) => ` ${money(amount, currency)} ${words}.`).join(""),
   };
 }

@@ -32,7 +32,7 @@
  * @property {"balanced" | "unbalanced" | "unknown"} books
  * @property {string[]} paused
  * @property {{nodes: number, silent_nodes: string[], impaired_nodes: number, failing_checks: string[], shards: number, leaderless_shards: number, replicas_behind: number}} cluster
- * @property {{open: number, accepted_per_s: number, finished_per_s: Record<string, number>, finish_ms?: Latency}} checkouts
+ * @property {{open: number, waiting?: number, accepted_per_s: number, finished_per_s: Record<string, number>, finish_ms?: Latency}} checkouts
  * @property {{per_s: number, refused_per_s: number, submit_ms?: Latency, read_ms?: Latency, refusals: Refusal[]}} requests
  * @property {GatewayFigures} gateway all of them together
  * @property {(GatewayFigures & {name: string, state: string, takes_plain_orders?: boolean})[]} gateways
@@ -113,7 +113,7 @@
 /** @typedef {{id: string, status: string, seller?: string, reason: string, key: string, created_at: string}} Hold */
 /** @typedef {{count: number, amount: Amount}} Tally */
 /** @typedef {{id: string, status: string, currency: string, minimum: number}} Terms */
-/** @typedef {Terms & {created_at: string, accounts?: number, examined?: number, finished_at?: string, on_hold?: boolean, gateway_retired?: boolean, pending?: Tally, paid?: Tally, declined?: Tally, held?: Tally}} Run */
+/** @typedef {Terms & {created_at: string, accounts?: number, examined?: number, sellers?: number, sellers_examined?: number, returned?: Tally, finished_at?: string, on_hold?: boolean, gateway_retired?: boolean, pending?: Tally, paid?: Tally, declined?: Tally, held?: Tally}} Run */
 /** @typedef {Terms & {every_s: number, next_at?: string}} Schedule */
 /** @typedef {{debits: Amount, credits: Amount}} Sides */
 /** @typedef {Sides & {currency: string, accounts: (Sides & {account: string, balance: Amount})[]}} TrialBalance */

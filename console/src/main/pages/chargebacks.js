@@ -1,5 +1,6 @@
 // What the gateway did by itself, long after a payment.
 
+/** @import { Effect } from "../dialog.js" */
 /** @import { Checkout, LateFact, Paged, Place } from "../types.js" */
 import { may } from "../actions.js";
 import { atMost, spelledOut } from "../amounts.js";
@@ -20,6 +21,7 @@ import {
   sum,
   table,
 } from "../parts.js";
+import { checkShares, readLegPreview } from "../preview.js";
 import { nameOf, partyLink, shareFields, sharesIn } from "../shares.js";
 
 /** @type {Record<string, string>} */
@@ -67,18 +69,20 @@ function isWon({ amount }, facts) {
     .some((fact) => (open += fact.type === "chargeback" ? 1 : -1) === 0);
 }
 
+/** @type {(id: string) => Promise<{fee: number, tax: number, platform_share: number} | undefined>} */
+const readAllocation = (id) =>
+  get(url`/v1/late-facts/${id}/allocation`).catch((failure) =>
+    failure instanceof Problem && failure.status === 404 ? undefined : Promise.reject(failure),
+  );
+
 /** Why its cost can't be taken over, or empty. @param {LateFact} chargeback */
 async function whySettled(chargeback) {
   const { id, checkout = "", currency } = chargeback;
-  /** @type {[Promise<{fee: number, tax: number, platform_share: number} | undefined>, Promise<Checkout>, Promise<LateFact[]>]} */
-  const reads = [
-    get(url`/v1/late-facts/${id}/allocation`).catch((failure) =>
-      failure instanceof Problem && failure.status === 404 ? undefined : Promise.reject(failure),
-    ),
-    get(url`/v1/checkouts/${checkout}`),
+  const [moved, { legs }, facts] = await Promise.all([
+    readAllocation(id),
+    /** @type {Promise<Checkout>} */ (get(url`/v1/checkouts/${checkout}`)),
     factsSince(chargeback),
-  ];
-  const [moved, { legs }, facts] = await Promise.all(reads);
+  ]);
   if (isWon(chargeback, facts)) {
     return "Won";
   }
@@ -98,30 +102,50 @@ async function withCost(fact) {
   return { ...fact, cost: settled === "" ? may("finance") && button("Take over", () => allocate(fact)) : settled };
 }
 
+/** @type {(chargeback: LateFact, stated: ReturnType<typeof sharesIn>) => Effect} */
+function takeOverEffect(chargeback, { amounts, total, text }) {
+  const { checkout = "", amount, currency } = chargeback;
+  if (total === 0) {
+    throw new Error("give at least one amount for the platform to bear");
+  }
+  return {
+    sum: spelledOut(atMost(total, amount, currency), currency),
+    text: `is credited to ${nameOf(chargeback)}.${text}`,
+    verb: `Credit ${money(total, currency)}`,
+    check: async () => {
+      const leg = await readLegPreview(checkout, nameOf(chargeback));
+      checkShares(leg, amounts, currency);
+      atMost(total, leg?.charged_to_seller ?? total, currency);
+    },
+  };
+}
+
 /** @param {LateFact} chargeback */
 function allocate(chargeback) {
   const { id, amount, currency } = chargeback;
+  let isInDoubt = false;
   ask(
     {
       title: `Take over a chargeback of ${money(amount, currency)}`,
       lead: "The platform bears what you give here, in the seller's place. That can be done once, and a won dispute undoes it.",
       fields: shareFields(),
-      effect: (field) => {
-        const { amounts, text } = sharesIn(field, currency);
-        const total = Object.values(amounts).reduce((all, each) => all + each, 0);
-        return {
-          sum: spelledOut(atMost(total, amount, currency), currency),
-          text: `is credited to ${nameOf(chargeback)}.${text}`,
-          verb: `Credit ${money(total, currency)}`,
-        };
-      },
+      effect: (field) => takeOverEffect(chargeback, sharesIn(field, currency)),
     },
     async (field) => {
-      const settled = await whySettled(chargeback);
+      // If its own lost request was made, a repeat gets that one's answer.
+      const settled = isInDoubt && (await readAllocation(id)) ? "" : await whySettled(chargeback);
       if (settled) {
-        throw new Error(`nothing was sent, since this chargeback has changed. ${settled}`);
+        throw new Error(`nothing was taken over, since this chargeback has changed. ${settled}`);
       }
-      await call("PUT", url`/v1/late-facts/${id}/allocation`, sharesIn(field, currency).amounts);
+      try {
+        await call("PUT", url`/v1/late-facts/${id}/allocation`, sharesIn(field, currency).amounts);
+      } catch (failure) {
+        if (failure instanceof Problem && (failure.status === 0 || (failure.status >= 500 && failure.status !== 503))) {
+          isInDoubt = true;
+          throw new Error(`${failure.message}. This take-over may have gone through; sending it again is safe`);
+        }
+        throw failure;
+      }
       return `The platform bears that in place of ${nameOf(chargeback)}.`;
     },
   );

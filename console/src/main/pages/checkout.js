@@ -2,6 +2,7 @@
 /** @import { Entry, Leg, Place, Refund, Timeline } from "../types.js" */
 import { may, refund, refundAll, signal } from "../actions.js";
 import { Problem, call, get, session, url } from "../api.js";
+import { hidesUndoing } from "../cancels.js";
 import { h } from "../dom.js";
 import { codeOf, duration, money, sentence, time, words } from "../format.js";
 import { legActions } from "../legs.js";
@@ -174,7 +175,18 @@ export async function checkoutPage({ id, query }) {
       code(checkout.id),
       actions(checkout, list.refunds),
     ),
-    h("div", {}, why(checkout), waitingRefunds(checkout, list.refunds)),
+    h(
+      "div",
+      {},
+      hidesUndoing(checkout) &&
+        notice(
+          "busy",
+          "This checkout is being undone",
+          "That is saved. Its status changes once the gateway has answered.",
+        ),
+      why(checkout),
+      waitingRefunds(checkout, list.refunds),
+    ),
     section("Legs", null, legs(checkout, list.refunds)),
     h("div", {}, refundsSection(checkout, list), funds),
     h(

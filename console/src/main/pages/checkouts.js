@@ -1,4 +1,4 @@
-/** @import { Checkout, CheckoutList, Place, TransferList } from "../types.js" */
+/** @import { Checkout, CheckoutList, Paged, Place, TransferList } from "../types.js" */
 import { get, search, session } from "../api.js";
 import { h } from "../dom.js";
 import { count, duration, plural, time, words } from "../format.js";
@@ -106,11 +106,40 @@ const transferSection = ({ transfers, total, silent_shards, next }, query) =>
     pager({ next }, query, "", "transfers_after"),
   );
 
+const TABS = { Recent: "#/checkouts", Waiting: "#/checkouts?show=waiting", Stuck: "#/checkouts?show=stuck" };
+
+/** @param {URLSearchParams} query */
+async function waitingPage(query) {
+  /** @type {Paged & {checkouts: Checkout[]}} */
+  const list = await get(`/v1/waiting-checkouts${search({ limit: "25", after: query.get("after") })}`);
+  return [
+    heading("Checkouts", "Those that wait for a shopper's 3-D Secure, or to be captured."),
+    tabs("Waiting", TABS),
+    table(
+      list.checkouts,
+      [
+        ["Amount", await readTotals(list.checkouts), "number"],
+        ["Status", (each) => badge(each.status)],
+        ["Checkout", (each) => checkoutLink(each.id)],
+        ["Why", (each) => CAUSES[each.waiting?.cause ?? ""], "wide"],
+        ["Created (UTC)", (each) => quiet(time(each.created_at)), "number"],
+      ],
+      list.more
+        ? empty("None among these", "The next page goes on.")
+        : empty(query.has("after") ? "There are no more" : "No checkout is waiting", ""),
+    ),
+    pager(list, query),
+  ];
+}
+
 /** @param {Place} place */
 export async function checkoutsPage({ query }) {
   const term = query.get("find");
   if (term) {
     return searchPage(term, query);
+  }
+  if (query.get("show") === "waiting") {
+    return waitingPage(query);
   }
   const showsStuck = query.get("show") === "stuck";
   const forS = query.get("for_s") ?? "10";
@@ -139,7 +168,7 @@ export async function checkoutsPage({ query }) {
       "Checkouts",
       showsStuck ? "Those that should have finished by now, longest first." : "The latest to finish.",
     ),
-    tabs(showsStuck ? "Stuck" : "Recent", { Recent: "#/checkouts", Stuck: "#/checkouts?show=stuck" }),
+    tabs(showsStuck ? "Stuck" : "Recent", TABS),
     h(
       "div",
       {},

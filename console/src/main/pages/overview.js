@@ -145,11 +145,15 @@ const atLeast = (value, isWhole) => (isWhole ? count(value) : value ? `${count(v
 /** Only a shard's leader counts its work. @param {Overview} overview */
 const isAllLed = ({ cluster }) => cluster.leaderless_shards === 0;
 
+/** @param {Overview} overview */
+const openIn = ({ checkouts }) => checkouts.open + (checkouts.waiting ?? 0);
+
 /** @param {Overview} now */
 function figures(now) {
   const { books, checkouts, cluster, gateway, gateways, outbox, unknown_outcomes: unknown } = now;
   const serving = cluster.nodes - cluster.silent_nodes.length - cluster.impaired_nodes;
   const isWhole = isAllLed(now);
+  const { waiting = 0 } = checkouts;
   const inUse = gateways.filter(isInUse);
   const ailing = gateways.filter(isAiling);
   const whyRefused = whyOrdersAreRefused(gateways);
@@ -173,8 +177,12 @@ function figures(now) {
       : figure("Card gateway", words(gateway.health), gatewayNote(gateway), toneOf(gateway.health)),
     figure(
       "Open checkouts",
-      atLeast(checkouts.open, isWhole),
-      `Stuck: ${atLeast(stuck.checkouts.total, isWhole && stuck.checkouts.isWhole).toLowerCase()}`,
+      atLeast(openIn(now), isWhole),
+      [
+        `Stuck: ${atLeast(stuck.checkouts.total, isWhole && stuck.checkouts.isWhole).toLowerCase()}`,
+        waiting > 0 && " · ",
+        waiting > 0 && h("a", { href: "#/checkouts?show=waiting" }, `Waiting: ${count(waiting)}`),
+      ],
       stuck.checkouts.total || !isWhole ? "warn" : "plain",
     ),
     figure(
@@ -227,7 +235,7 @@ export const checkoutChart = () =>
 
 export const backlogChart = () =>
   chart("Work under way", count, [
-    { name: "Open checkouts", tone: "busy", value: (each) => (isAllLed(each) ? each.checkouts.open : undefined) },
+    { name: "Open checkouts", tone: "busy", value: (each) => (isAllLed(each) ? openIn(each) : undefined) },
     {
       name: "Unknown outcomes",
       tone: "warn",
@@ -305,8 +313,7 @@ export async function overviewPage() {
   countStuck();
   const now = await takePulse();
   const { refusals } = now.requests;
-  const idle =
-    session.sandbox && isAllLed(now) && now.checkouts.accepted_per_s + now.checkouts.open + refusals.length === 0;
+  const idle = session.sandbox && isAllLed(now) && now.checkouts.accepted_per_s + openIn(now) + refusals.length === 0;
   return [
     heading(
       "Overview",

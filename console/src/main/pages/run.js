@@ -37,15 +37,31 @@ export function whyWaiting(run, paused) {
     pending?.count &&
       `${money(pending.amount, currency)} for ${plural(pending.count, "seller")} is at the gateway or waits for its turn`,
   ].filter((reason) => typeof reason === "string");
-  const working = hasMore ? `Has examined ${count(examined)} of ${plural(accounts, "account")}` : "Is adding up";
+  const progress =
+    run.sellers === undefined
+      ? "Is examining the accounts"
+      : `Has examined ${count(run.sellers_examined ?? 0)} of ${plural(run.sellers, "seller")}`;
+  const working = hasMore ? progress : "Is adding up";
   return finished_at ? [] : reasons.length ? reasons : [working];
 }
 
-/** Empty unless a cancel cut the run short. @param {Run} run */
-export const unreached = ({ status, accounts = 0, examined = 0 }) =>
-  status.startsWith("cancel") && examined < accounts
-    ? `Never reached ${count(accounts - examined)} of ${plural(accounts, "account")}`
-    : "";
+/** Empty unless a cancel kept the run from some sellers. @param {Run} run */
+export function unreached({ status, currency, accounts = 0, examined = 0, sellers, sellers_examined = 0 }) {
+  if (!status.startsWith("cancel") || examined === accounts || sellers === sellers_examined) {
+    return "";
+  }
+  return sellers === undefined
+    ? "Was canceled before it had examined every account"
+    : `Never reached ${count(sellers - sellers_examined)} of ${plural(sellers, "seller")} with an account in ${currency}`;
+}
+
+/** Empty if nothing did. @param {Run} run */
+export function cameBack({ returned, currency }) {
+  if (!returned) {
+    return "What came back can't be read now";
+  }
+  return returned.count ? `${money(returned.amount, currency)} of ${plural(returned.count, "payout")} came back` : "";
+}
 
 /** The sum also has the parts of sellers who didn't get all. @param {Run} run */
 export const paidWhom = ({ paid }) => `${plural(paid?.count ?? 0, "seller")} paid in full`;
@@ -74,8 +90,6 @@ export async function runPage({ id, query }) {
   /** @type {(label: string, tally: Tally | undefined, tone: Tone) => Element} */
   const total = (label, { count = 0, amount = 0 } = { count: 0, amount: 0 }, tone) =>
     figure(label, money(amount, currency), plural(count, "seller"), count ? tone : "plain");
-  const returned = made.payouts.flatMap((each) => each.returned_amount ?? []);
-  const isListedWhole = !made.more && !query.has("payouts_after");
   const ended = run.finished_at ? `, and ended ${time(run.finished_at)}` : "";
   return [
     h("a.crumb", { href: "#/payouts" }, "Payouts"),
@@ -105,16 +119,10 @@ export async function runPage({ id, query }) {
         paidWhom(run),
         run.paid?.amount ? "good" : "plain",
       ),
-      returned.length > 0 &&
-        figure(
-          isListedWhole ? "Came back" : "Came back, of this page",
-          money(
-            returned.reduce((all, each) => all + each),
-            currency,
-          ),
-          plural(returned.length, "payout"),
-          "warn",
-        ),
+      run.returned
+        ? run.returned.count > 0 &&
+            figure("Came back", money(run.returned.amount, currency), plural(run.returned.count, "payout"), "warn")
+        : figure("Came back", "Unknown", "It can't be read now", "warn"),
       total("Pending", run.pending, "busy"),
       total("Declined", run.declined, "bad"),
       total("Held", run.held, "warn"),

@@ -32,6 +32,8 @@ enum Cause {
     CAPTURE_REQUEST("The funds are held until the caller captures or cancels this manual checkout."),
     SHOPPER("The shopper has yet to finish 3-D Secure. If they don't in time, the authorization is voided.");
 
+    private static final long OVERDUE_MS = 5000;
+
     private final String explanation;
 
     Cause(String explanation) {
@@ -53,8 +55,12 @@ enum Cause {
                 .writeEndObject();
     }
 
-    static Cause of(List<CallProgress> calls, Cause withNoCall) {
-        return calls.stream().map(Cause::of).min(Comparator.naturalOrder()).orElse(withNoCall);
+    /** A request that waits for a very slow answer has no result to go by. */
+    static Cause of(List<CallProgress> calls, long forMs, Cause withNoCall) {
+        Cause cause =
+                calls.stream().map(Cause::of).min(Comparator.naturalOrder()).orElse(withNoCall);
+        boolean isUnanswered = calls.stream().anyMatch(call -> call.activity() != CallProgress.Activity.SAVING);
+        return cause == GATEWAY_CALL && isUnanswered && forMs > OVERDUE_MS ? GATEWAY_NOT_ANSWERING : cause;
     }
 
     private static Cause of(CallProgress call) {

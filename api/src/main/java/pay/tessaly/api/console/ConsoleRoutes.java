@@ -43,6 +43,9 @@ public final class ConsoleRoutes {
                 new Route("GET", "/v1/stuck-checkouts", Access.READ, lists::stuck).alsoFor(Scope.SUPPORT),
                 new Route("GET", "/v1/stuck-transfers", Access.READ, lists::stuckTransfers),
                 Route.searching("/v1/recent-checkouts", lists::recent).alsoFor(Scope.SUPPORT),
+                Route.searching("/v1/waiting-checkouts", WaitingCheckouts::list).alsoFor(Scope.SUPPORT),
+                new Route("GET", "/v1/checkouts/{id}/refund-preview", Access.READ, RefundPreviews::serve)
+                        .alsoFor(Scope.CHECKOUT, Scope.SUPPORT),
                 new Route("GET", "/v1/checkouts/{id}/timeline", Access.READ, exchange -> inspect(exchange, false))
                         .alsoFor(Scope.CHECKOUT, Scope.SUPPORT),
                 new Route("POST", "/v1/checkouts/{id}/redrive", Access.ADMIN, exchange -> inspect(exchange, true))

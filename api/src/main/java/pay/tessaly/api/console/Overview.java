@@ -42,11 +42,13 @@ final class Overview {
     private final Reactor reactor;
     private final ScatterGather scatterGather;
     private final Rates rates;
+    private final StallWatch stalls;
     private final List<Exchange> waiting = new ArrayList<>();
     private Response latest = Response.NO_ANSWER;
     private long latestAtMs = Long.MIN_VALUE;
 
-    Overview(Node node, NodeMeters meters) {
+    Overview(Node node, NodeMeters meters, StallWatch stalls) {
+        this.stalls = stalls;
         reactor = node.reactors().getFirst();
         scatterGather = node.scatterGather();
         rates = new Rates(reactor, meters);
@@ -75,16 +77,26 @@ final class Overview {
     }
 
     private void refresh() {
-        if (isYoungerThan(Rates.MAX_WINDOW_MS / 2)) {
+        if (stalls.recoveryLeftMs() > 0) {
+            reactor.loop().schedule(stalls.recoveryLeftMs(), this::readTwice);
+        } else if (isYoungerThan(Rates.MAX_WINDOW_MS / 2)) {
             gather();
         } else {
-            // A rate takes two readings.
-            scatterGather.ask(rates, _ -> {}, _ -> reactor.loop().schedule(FRESH_MS, this::gather));
+            readTwice();
         }
+    }
+
+    /** A rate takes two readings. */
+    private void readTwice() {
+        scatterGather.ask(rates, _ -> {}, _ -> reactor.loop().schedule(FRESH_MS, this::gather));
     }
 
     private void gather() {
         checkBooks(books -> gather(books, json -> {
+            if (stalls.recoveryLeftMs() > 0) {
+                refresh();
+                return;
+            }
             latest = new Response(200, Headers.JSON, json);
             latestAtMs = reactor.loop().nowMs();
             waiting.forEach(exchange -> answer(exchange, latest));

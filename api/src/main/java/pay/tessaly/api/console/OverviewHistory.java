@@ -45,6 +45,7 @@ public final class OverviewHistory implements Topic<OverviewHistory.Recorded> {
     private final Reactor reactor;
     private final ScatterGather scatterGather;
     private final String self;
+    private final StallWatch stalls;
     private final Overview overview;
     private final Recorded own = nothing();
 
@@ -52,7 +53,8 @@ public final class OverviewHistory implements Topic<OverviewHistory.Recorded> {
         reactor = node.reactors().getFirst();
         scatterGather = node.scatterGather();
         self = node.self().name();
-        overview = new Overview(node, meters);
+        stalls = new StallWatch(reactor.loop());
+        overview = new Overview(node, meters, stalls);
         scatterGather.offer(this);
     }
 
@@ -64,6 +66,7 @@ public final class OverviewHistory implements Topic<OverviewHistory.Recorded> {
     public void start(String url) {
         reactor.loop().execute(() -> {
             own.consoles.put(self, url);
+            stalls.start();
             recordNext();
         });
     }
@@ -76,7 +79,11 @@ public final class OverviewHistory implements Topic<OverviewHistory.Recorded> {
             recordNext();
             own.overviews.keySet().removeIf(atMs -> atMs < dueMs - KEPT_MS || atMs > dueMs);
             if (recorders().contains(self)) {
-                overview.gather(Overview.Books.UNKNOWN, json -> own.overviews.put(dueMs, new String(json, UTF_8)));
+                overview.gather(Overview.Books.UNKNOWN, json -> {
+                    if (stalls.recoveryLeftMs() == 0) {
+                        own.overviews.put(dueMs, new String(json, UTF_8));
+                    }
+                });
             }
         });
     }
@@ -127,9 +134,18 @@ public final class OverviewHistory implements Topic<OverviewHistory.Recorded> {
 
     @Override
     public Recorded merge(Recorded sum, Recorded other, Decoder question) {
-        other.overviews.forEach(sum.overviews::putIfAbsent);
+        other.overviews.forEach((atMs, json) -> sum.overviews.merge(atMs, json, OverviewHistory::fuller));
         sum.consoles.putAll(other.consoles);
         return sum;
+    }
+
+    /** A recorder that was cut off found all the others silent. */
+    private static String fuller(String one, String other) {
+        return silentIn(other) < silentIn(one) ? other : one;
+    }
+
+    private static int silentIn(String overview) {
+        return Json.MAPPER.readTree(overview).at("/cluster/silent_nodes").size();
     }
 
     @Override

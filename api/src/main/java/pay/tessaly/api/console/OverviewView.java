@@ -100,13 +100,20 @@ record OverviewView(
                                 .sorted()
                                 .toList())
                 .writeNumberProperty("shards", placement.shards().size())
-                .writeNumberProperty("leaderless_shards", readings.total(Metric.LEADERLESS_SHARDS))
+                .writeNumberProperty("leaderless_shards", leaderlessShards())
                 .writeNumberProperty(
                         "replicas_behind", sum(Metric.REPLICAS, labels -> BEHIND.contains(labels.getFirst())));
     }
 
+    /** A node that has been out of touch knows of no leaders, though its peers say that they lead. */
+    private long leaderlessShards() {
+        long unclaimed = placement.shards().size() - sum(Metric.SHARDS_LED, _ -> true);
+        return Math.clamp(unclaimed, 0, readings.total(Metric.LEADERLESS_SHARDS));
+    }
+
     private void checkouts(JsonBuffer json) {
         json.writeNumberProperty("open", readings.total(Metric.OPEN_CHECKOUTS))
+                .writeNumberProperty("waiting", readings.total(Metric.PARKED_HOLDS))
                 .writeNumberProperty(
                         "accepted_per_s",
                         rate(

@@ -76,14 +76,13 @@ final class PaymentLists {
     }
 
     private static void show(OpenTransfer transfer, Exchange exchange, JsonBuffer json) {
-        long wallMs = exchange.reactor().loop().wallMs();
+        long forMs = exchange.reactor().loop().wallMs() - transfer.createdAtMs();
         OperationRef ref = transfer.ref();
         json.writeStringProperty("type", Json.name(ref.kind()))
                 .writeStringProperty("id", ref.part())
                 .writeStringProperty(ref.kind() == OperationRef.Kind.REFUND ? "checkout" : "seller", ref.owner())
                 .writeStringProperty("currency", transfer.currency())
                 .writeNumberProperty("amount", transfer.amount());
-        Cause.of(transfer.calls(), Cause.LEDGER)
-                .show(wallMs - transfer.createdAtMs(), transfer.calls(), exchange.placement(), json);
+        Cause.of(transfer.calls(), forMs, Cause.LEDGER).show(forMs, transfer.calls(), exchange.placement(), json);
     }
 }

@@ -34,6 +34,7 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         if (!checkout.isFinal()) {
             Cause.of(
                             inspection.calls(),
+                            ageMs(checkout.waitingSinceMs()),
                             checkout.awaitsShopper()
                                     ? Cause.SHOPPER
                                     : checkout.isIdle()

@@ -103,23 +103,25 @@ public final class RunRoutes {
     private static void read(Exchange exchange) {
         Ledgers.askHome(exchange, Subject.RUN.of(exchange.id(3, "id")), answer -> {
             Run run = Run.read(answer);
-            if (run.isFinal()) {
-                exchange.json(200, json -> show(exchange, run, json));
-            } else {
-                exchange.readAll(
-                        ShardKinds.LEDGER,
-                        new Query.OfFinance(Subject.SWEEP.of(run.id())),
-                        answers -> showOpen(exchange, run, answers));
-            }
+            RunTallies.read(exchange, List.of(run), tallies -> {
+                if (run.isFinal()) {
+                    exchange.json(200, json -> show(exchange, run, tallies, json));
+                } else {
+                    exchange.readAll(
+                            ShardKinds.LEDGER,
+                            new Query.OfFinance(Subject.SWEEP.of(run.id())),
+                            answers -> showOpen(exchange, run, tallies, answers));
+                }
+            });
         });
     }
 
-    private static void showOpen(Exchange exchange, Run run, List<Decoder> answers) {
+    private static void showOpen(Exchange exchange, Run run, RunTallies tallies, List<Decoder> answers) {
         List<Progress> parts = new ArrayList<>();
         answers.forEach(answer -> parts.add(Progress.read(answer)));
         boolean held = answers.stream().anyMatch(Decoder::flag);
         exchange.json(200, json -> {
-            show(exchange, run, json);
+            show(exchange, run, tallies, json);
             json.writeBooleanProperty("gateway_retired", lacksPayer(exchange, run.terms()));
             progress(Progress.sum(parts), json.writeBooleanProperty("on_hold", held));
         });
@@ -129,7 +131,16 @@ public final class RunRoutes {
         Ledgers.askHome(
                 exchange,
                 Subject.RUNS.page(Ledgers.after(exchange), Ledgers.limit(exchange)),
-                page -> Ledgers.showPage(exchange, "runs", page, Run::read, (run, json) -> show(exchange, run, json)));
+                page -> RunTallies.read(
+                        exchange,
+                        page.fork().list(Run::read),
+                        tallies -> Ledgers.showPage(
+                                exchange, "runs", page, Run::read, (run, json) -> show(exchange, run, tallies, json))));
+    }
+
+    private static void show(Exchange exchange, Run run, RunTallies tallies, JsonBuffer json) {
+        show(exchange, run, json);
+        tallies.show(run, json);
     }
 
     private static void show(Exchange exchange, Run run, JsonBuffer json) {

@@ -38,6 +38,22 @@ calls:
     parameters:
       - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 50, default: 50}}
     answers: {200: InspectedCheckouts}
+  GET /v1/waiting-checkouts:
+    operationId: listWaitingCheckouts
+    summary: The checkouts that wait for a shopper's 3-D Secure, or to be captured
+    description: >-
+      They come shard by shard, and a page may be short or empty before the last. One that changes between pages may be
+      left out.
+    query: [after]
+    parameters:
+      - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 50}}
+    answers: {200: WaitingCheckouts}
+  GET /v1/checkouts/{id}/refund-preview:
+    operationId: previewRefund
+    summary: For each captured leg, who would get what of a refund now
+    parameters:
+      - {name: amount, in: query, description: "By default, and at most, all that the leg has left.", schema: {type: integer, format: int64, minimum: 1}}
+    answers: {200: RefundPreview}
   GET /v1/checkouts/{id}/timeline:
     operationId: getTimeline
     summary: A checkout's gateway operations, and what it waits for
@@ -152,6 +168,31 @@ schemas:
       checkouts: {type: array, items: {$ref: InspectedCheckout}}
       more: {type: boolean}
       next: {type: string}
+  WaitingCheckouts:
+    type: object
+    required: [checkouts, more]
+    properties:
+      checkouts: {type: array, items: {$ref: InspectedCheckout}}
+      more: {type: boolean}
+      next: {type: string}
+  RefundPreview:
+    type: object
+    required: [legs]
+    properties:
+      legs: {type: array, items: {$ref: LegRefundPreview}}
+  LegRefundPreview:
+    type: object
+    description: "`charged_to_seller` is what the seller bears of the leg's chargebacks, which the platform can take over."
+    required: [amount, fee_left, tax_left, charged_to_seller]
+    properties:
+      seller: {$ref: Id}
+      platform: {$ref: PlatformLeg}
+      amount: {$ref: Part}
+      card_amount: {$ref: CardAmount}
+      funding: {type: array, items: {$ref: FundingShare}}
+      fee_left: {$ref: Part}
+      tax_left: {$ref: Part}
+      charged_to_seller: {$ref: Part}
   StuckTransfer:
     type: object
     required: [type, id, currency, amount, waiting]
@@ -250,8 +291,10 @@ schemas:
       replicas_behind: {$ref: Count}
   CheckoutsOverview:
     type: object
+    description: "`open` leaves out those that are `waiting` for a shopper's 3-D Secure, or to be captured."
     properties:
       open: {$ref: Count}
+      waiting: {$ref: Count}
       accepted_per_s: {type: number}
       finish_ms: {$ref: Latency}
       finished_per_s: {type: object, additionalProperties: {type: number}}

@@ -103,7 +103,10 @@ schemas:
   PayoutRun:
     type: object
     required: [id, status, currency, minimum, payout_id, created_at]
-    description: A run that isn't final has its counts only when it is read by itself.
+    description: >-
+      A run that isn't final has its counts only when it is read by itself. `accounts` and `examined` are of all
+      currencies, and `sellers` and `sellers_examined` of the run's. `returned` counts its payouts that came back or
+      failed later, which `paid` still includes. These last three are only in reads, and are left out while they aren't known.
     properties:
       id: {$ref: Id}
       status: {type: string, enum: [running, completed, canceling, canceled]}
@@ -117,6 +120,9 @@ schemas:
       gateway_retired: {type: boolean, description: 'It waits, since the gateway that would pay is retired.'}
       accounts: {$ref: Count}
       examined: {$ref: Count}
+      sellers: {$ref: Count}
+      sellers_examined: {$ref: Count}
+      returned: {$ref: Tally}
       pending: {$ref: Tally}
       paid: {$ref: Tally}
       declined: {$ref: Tally}

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ import pay.tessaly.engine.query.OpenTransfer;
 import pay.tessaly.engine.query.WaitRank;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.checkout.RefundPreview;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.saga.OperationName;
 import pay.tessaly.money.saga.OperationRef;
@@ -69,6 +71,8 @@ public final class Inspector {
                         finished.stream().filter(orchestrator.ownership()::owns).toList();
                 yield list(own.size(), own.stream().map(this::current).map(this::inspect), limit);
             }
+            case InspectionQuery.PreviewRefunds(String id, long amount) -> previewRefunds(id, amount);
+            case InspectionQuery.Parked(long before, int limit) -> parked(before, limit);
             case InspectionQuery.PendingAs(String operation) ->
                 Reply.of(out -> out.list(dispatcher.pendingAs(operation), (each, to) -> to.text(each.owner())));
             case InspectionQuery.FailedLate(String checkout, List<String> operations) ->
@@ -102,6 +106,28 @@ public final class Inspector {
             inspection.write(out);
             out.list(refundable, (left, to) -> to.number(left));
         });
+    }
+
+    private Reply previewRefunds(String id, long amount) {
+        if (!(orchestrator.find(id) instanceof Checkout checkout)) {
+            return Verdict.NOT_FOUND;
+        }
+        List<RefundPreview> legs = IntStream.range(0, checkout.order().legCount())
+                .filter(checkout::isSold)
+                .mapToObj(leg -> RefundPreview.of(orchestrator.refundable(), id, checkout.sold(leg), amount))
+                .toList();
+        return Reply.of(out -> out.list(legs, RefundPreview::write));
+    }
+
+    private Reply parked(long before, int limit) {
+        List<Inspection> found = new ArrayList<>();
+        long next = orchestrator.parkedHolds().visitBefore(before, id -> {
+            if (orchestrator.ownership().owns(id) && current(id).isIdle()) {
+                found.add(inspect(current(id)));
+            }
+            return found.size() < limit;
+        });
+        return Reply.of(out -> out.list(found, Inspection::write).number(next));
     }
 
     /** It goes by the open calls, since unpacking every open checkout would hold the reactor up in a brownout. */

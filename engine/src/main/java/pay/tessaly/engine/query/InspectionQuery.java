@@ -39,6 +39,17 @@ public sealed interface InspectionQuery extends Encodable {
         }
     }
 
+    /** Gives a {@link pay.tessaly.money.checkout.RefundPreview} of each leg that is sold. Since V0_7. */
+    record PreviewRefunds(String id, long amount) implements InspectionQuery {
+        @Override
+        public int limit() {
+            return 1;
+        }
+    }
+
+    /** Gives a list of parked checkouts, and then what {@link pay.tessaly.money.saga.ParkedSagas#visitBefore} returns. Since V0_7. */
+    record Parked(long before, int limit) implements InspectionQuery {}
+
     int limit();
 
     @Override
@@ -48,6 +59,9 @@ public sealed interface InspectionQuery extends Encodable {
             case Stuck(long forMs, int limit, WaitRank after) -> writePage(1, 4, forMs, limit, after, out);
             case StuckTransfers(long forMs, int limit, WaitRank after) -> writePage(3, 5, forMs, limit, after, out);
             case Recent(int limit) -> out.number(2).number(limit);
+            case PreviewRefunds(String id, long amount) ->
+                out.number(8).text(id).number(amount);
+            case Parked(long before, int limit) -> out.number(9).number(before).number(limit);
             case PendingAs(String operation) -> out.number(7).text(operation);
             case FailedLate(String id, List<String> operations) ->
                 out.number(6).text(id).list(operations, (each, to) -> to.text(each));
@@ -74,6 +88,8 @@ public sealed interface InspectionQuery extends Encodable {
             case 5 -> new StuckTransfers(in.number(), in.count(), WaitRank.read(in));
             case 6 -> new FailedLate(in.text(), in.list(Decoder::text));
             case 7 -> new PendingAs(in.text());
+            case 8 -> new PreviewRefunds(in.text(), in.number());
+            case 9 -> new Parked(in.number(), in.count());
             default -> throw MalformedException.unknown("inspection", tag);
         };
     }

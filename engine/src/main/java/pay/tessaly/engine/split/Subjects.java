@@ -41,6 +41,7 @@ public final class Subjects {
             case Query.AwaitLeg leg -> leg.checkout();
             case Query.OwedSales owed -> owed.checkout();
             case Query.Inspect(InspectionQuery.FailedLate asked) -> asked.id();
+            case Query.Inspect(InspectionQuery.PreviewRefunds asked) -> asked.id();
             case Query.Inspect(InspectionQuery asked) -> asked instanceof InspectionQuery.One one ? one.id() : null;
             case Query.SellerTotals _,
                     Query.ShardTotals _,

@@ -75,7 +75,7 @@ public final class Sweeps implements Encodable {
         return Collections.unmodifiableCollection(open.values());
     }
 
-    Progress progress(String run) {
+    public Progress progress(String run) {
         Sweep sweep = open.get(run);
         return sweep != null ? sweep.progress : requireNonNullElseGet(finished.find(run), Progress::new);
     }

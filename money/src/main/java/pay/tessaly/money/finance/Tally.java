@@ -5,11 +5,11 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 
-/** A number of sellers, and their amounts together. */
+/** A number of sellers or payouts, and their amounts together. */
 public record Tally(long count, BigInteger amount) implements Encodable {
-    static final Tally ZERO = new Tally(0, BigInteger.ZERO);
+    public static final Tally ZERO = new Tally(0, BigInteger.ZERO);
 
-    Tally plus(Tally other) {
+    public Tally plus(Tally other) {
         return new Tally(count + other.count, amount.add(other.amount));
     }
 
@@ -18,7 +18,7 @@ public record Tally(long count, BigInteger amount) implements Encodable {
         out.number(count).bytes(amount.toByteArray());
     }
 
-    static Tally read(Decoder in) {
+    public static Tally read(Decoder in) {
         return new Tally(in.number(), in.bigInteger());
     }
 }

@@ -31,6 +31,7 @@ public final class Balances implements Encodable {
     private final AccountTable inMemory = new AccountTable();
     private final AccountsOnDisk onDisk;
     private final Map<String, Totals> byCurrency = new TreeMap<>();
+    private final SellerRows sellerRows = new SellerRows(inOrderOpened());
     private final int maxInMemory;
     private boolean maySpill;
 
@@ -157,6 +158,10 @@ public final class Balances implements Encodable {
                 return Balances.this.size();
             }
         };
+    }
+
+    public SellerRows sellerRows() {
+        return sellerRows;
     }
 
     Map<String, Totals> byCurrency() {

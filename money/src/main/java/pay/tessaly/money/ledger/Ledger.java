@@ -14,6 +14,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.finance.Payer;
+import pay.tessaly.money.finance.Run;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Draw;
 import pay.tessaly.money.journal.Entry;
@@ -388,6 +389,18 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
         return new OldPayouts(history, this, oldReturns);
     }
 
+    public RunReturns runReturns() {
+        return new RunReturns(history, this);
+    }
+
+    /** One that names a key was a client's, and only took the id. */
+    public boolean isMadeByRun(String payoutKey) {
+        return !Run.ofPayout(Saga.idOf(payoutKey)).isEmpty()
+                && find(payoutKey) instanceof Payout payout
+                && payout.act().requester().key().isEmpty()
+                && !finance.sweeps().tookItsId(payoutKey);
+    }
+
     /** The ids of a seller's payouts. */
     public Trail payoutsOf(String seller) {
         return Trail.named(history, "p:" + seller);
@@ -424,6 +437,9 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
 
     public void markReturned(String key, long amount, long nowMs) {
         Payout payout = requireNonNull(findWithReturns(key));
+        if (level.atLeast(FeatureLevel.V0_7)) {
+            runReturns().add(payout, amount, payout.returnedAmount() == 0);
+        }
         if (level.atLeast(FeatureLevel.V0_3)) {
             payout.addReturn(amount, nowMs);
         } else {

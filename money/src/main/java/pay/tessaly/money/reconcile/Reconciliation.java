@@ -422,21 +422,7 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
 
     /** Follows {@link pay.tessaly.money.part.Part#upgrade}. */
     public void upgrade(FeatureLevel next) {
-        if (!level.atLeast(FeatureLevel.V0_3) && next.atLeast(FeatureLevel.V0_3)) {
-            for (int number = 1; number <= lateFacts; number++) {
-                long position = positionOf(number);
-                switch (books) {
-                    case CheckoutBooks checkouts ->
-                        new FirstLevelChargebacks(checkouts.shard()).handOver(history, position);
-                    case PayoutBooks payouts -> {
-                        Movement fact = LateFact.read(history.read(position).value())
-                                .booked()
-                                .movement();
-                        payouts.shard().noteFirstReturn(fact.parent(), fact.amount());
-                    }
-                }
-            }
-        }
+        new EarlierFacts(history, books, lateFacts, this::positionOf).upgrade(level, next);
         if (!level.atLeast(FeatureLevel.V0_4) && next.atLeast(FeatureLevel.V0_4)) {
             // The child of a split doesn't count the late facts that it has inherited.
             needsMending = books instanceof CheckoutBooks

@@ -1,12 +1,14 @@
 package pay.tessaly.money.saga;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -145,6 +147,27 @@ public final class DeadlineIndex implements Encodable {
         } else if (cursors.stream().anyMatch(cursor -> cursor.page == page)) {
             history.read(page).value().list(Deadline::read).forEach(deadline -> action.accept(deadline.position));
         }
+    }
+
+    /** Its highest positions below this one, in descending order. They must have been added in ascending order. */
+    Stream<Long> lastBefore(long end, int limit) {
+        List<Long> found = new ArrayList<>();
+        unpaged.stream().map(Deadline::position).filter(each -> each < end).forEach(found::add);
+        // A page follows its own entries, and comes before those of later pages.
+        long lastPage = pageAfter(end - 1).orElse(end);
+        List<Cursor> newestFirst = cursors.stream()
+                .filter(cursor -> cursor.page <= lastPage)
+                .sorted(Comparator.comparingLong(Cursor::page).reversed())
+                .toList();
+        for (int each = 0; each < newestFirst.size() && found.size() < limit; each++) {
+            long[] page = readPage(newestFirst.get(each).page);
+            for (int at = 2 * newestFirst.get(each).taken + 1; at < page.length; at += 2) {
+                if (page[at] < end) {
+                    found.add(page[at]);
+                }
+            }
+        }
+        return found.stream().sorted(Comparator.reverseOrder()).limit(limit);
     }
 
     private int takeFromPage(Cursor cursor, long nowMs, int limit, LongConsumer action) {

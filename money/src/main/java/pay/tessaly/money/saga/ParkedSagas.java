@@ -2,8 +2,12 @@ package pay.tessaly.money.saga;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -21,6 +25,12 @@ import pay.tessaly.base.ShardHistory;
  * others is ahead of them.
  */
 public final class ParkedSagas implements Encodable {
+    /** As the start of a visit, the newest record. As the start of the next, that there is none. */
+    public static final long NO_POSITION = 0;
+
+    /** Each takes a read and a look-up, on the shard's reactor. */
+    private static final int MAX_VISITED = 500;
+
     private final ShardHistory history;
     private final DeadlineIndex deadlines;
     private final DeadlineIndex urgentDeadlines;
@@ -77,6 +87,27 @@ public final class ParkedSagas implements Encodable {
         return LongStream.concat(deadlines.pageAfter(page).stream(), urgentDeadlines.pageAfter(page).stream())
                 .min()
                 .orElse(DeadlineIndex.NO_PAGE);
+    }
+
+    /**
+     * Gives the keys of some parked sagas, the last parked first, for as long as the visitor returns true.
+     *
+     * @return the position to go on before
+     */
+    public long visitBefore(long before, Predicate<String> visitor) {
+        long end = before == NO_POSITION ? Long.MAX_VALUE : before;
+        List<Long> positions = Stream.concat(
+                        deadlines.lastBefore(end, MAX_VISITED), urgentDeadlines.lastBefore(end, MAX_VISITED))
+                .sorted(Comparator.reverseOrder())
+                .limit(MAX_VISITED)
+                .toList();
+        for (long position : positions) {
+            String key = history.read(position).key();
+            if (requireNonNull(history.find(key)).position() == position && !visitor.test(key)) {
+                return position;
+            }
+        }
+        return positions.size() == MAX_VISITED ? positions.getLast() : NO_POSITION;
     }
 
     /** After a split. Until then the count is too high, which only costs look-ups. */

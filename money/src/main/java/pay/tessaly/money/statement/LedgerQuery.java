@@ -2,6 +2,7 @@ package pay.tessaly.money.statement;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -74,6 +75,9 @@ public sealed interface LedgerQuery extends Encodable {
     /** Gives what {@link RunPayouts#search} does. Since V0_5. */
     record PayoutsOfRun(String run, String currency, int row, int limit) implements LedgerQuery {}
 
+    /** Gives the {@link RunFigures} of each. Since V0_7. */
+    record OfRuns(List<RunFigures.Asked> runs) implements LedgerQuery {}
+
     default Reply answer(Ledger ledger) {
         Journal journal = ledger.journal();
         return switch (this) {
@@ -106,6 +110,8 @@ public sealed interface LedgerQuery extends Encodable {
                 Reply.of(journal.quarterHours().between(fromMs, toMs, position));
             case SortPeriod(long fromMs, long toMs, long position, int gateways) ->
                 Reply.of(journal.quarterHours().sortBetween(fromMs, toMs, position, gateways));
+            case OfRuns(List<RunFigures.Asked> runs) ->
+                Reply.of(out -> out.list(RunFigures.of(ledger, runs), RunFigures::write));
             case Mark() -> Reply.of(ledger.mark());
             case ClosedBefore() -> Reply.of(out -> out.number(journal.closedBeforeMs()));
             case FundsOf(String checkout, String seller) -> {
@@ -158,6 +164,8 @@ public sealed interface LedgerQuery extends Encodable {
                 out.number(65).number(fromMs).number(toMs).number(position).number(gateways);
             case ClosedBefore() -> out.number(10);
             case Mark() -> out.number(11);
+            case OfRuns(List<RunFigures.Asked> runs) ->
+                out.number(12).list(runs, (each, to) -> to.text(each.run()).text(each.currency()));
             case FundsOf(String checkout, String seller) ->
                 out.number(30).text(checkout).text(seller);
             case PendingLegs(String seller, Positions from, int limit) -> {
@@ -184,6 +192,7 @@ public sealed interface LedgerQuery extends Encodable {
             case 5 -> new TotalsAtEndOf(in.number());
             case 10 -> new ClosedBefore();
             case 11 -> new Mark();
+            case 12 -> new OfRuns(in.list(from -> new RunFigures.Asked(from.text(), from.text())));
             case 30 -> new FundsOf(in.text(), in.text());
             case 31 -> new PendingLegs(in.text(), Positions.read(in), in.count());
             case 32 -> new Accounts(in.text(), in.flag(), in.count(), in.count());

@@ -6,7 +6,6 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.money.finance.Run;
 import pay.tessaly.money.journal.SellerAccounts;
 import pay.tessaly.money.ledger.Ledger;
-import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.Saga;
 
 /** One step through a shard's accounts, for the payouts of a run. A list of them would cost each payout one more record. */
@@ -24,20 +23,12 @@ final class RunPayouts {
         for (; row < accounts.size() && row - query.row() < MAX_STEP_ACCOUNTS && found.size() < query.limit(); row++) {
             SellerAccounts each = accounts.get(row);
             String id = Run.PAYOUT_PREFIX + query.run();
-            while (each.currency().equals(query.currency()) && isOfRun(ledger, Saga.key(each.seller(), id))) {
+            while (each.currency().equals(query.currency()) && ledger.isMadeByRun(Saga.key(each.seller(), id))) {
                 found.add(LedgerQuery.payout(ledger, Saga.key(each.seller(), id)));
                 id = Run.payoutAfter(id);
             }
         }
         int nextRow = row < accounts.size() ? row : 0;
         return out -> out.list(found, Encodable::write).number(nextRow);
-    }
-
-    /** One that names a key was a client's, and only took the id. */
-    private static boolean isOfRun(Ledger ledger, String key) {
-        return ledger.find(key) instanceof Payout payout
-                && !Run.ofPayout(Saga.idOf(payout.key())).isEmpty()
-                && payout.act().requester().key().isEmpty()
-                && !ledger.finance().sweeps().tookItsId(key);
     }
 }

@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.console;
 
+import java.util.Set;
 import java.util.function.Consumer;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Violation;
@@ -29,6 +30,7 @@ public final class Operator implements Scenario {
         world.time().repeat(200, world::isFaulty, () -> call("GET", OPEN, this::redriveAll));
         world.time().repeat(1000, world::isFaulty, () -> call("GET", "/v1/overview", Operator::checkOverview));
         world.time().repeat(1000, world::isFaulty, () -> call("GET", "/v1/recent-checkouts", Operator::checkRecent));
+        world.time().repeat(1000, world::isFaulty, () -> call("GET", "/v1/waiting-checkouts", this::checkWaiting));
     }
 
     private void call(String method, String target, Consumer<JsonNode> then) {
@@ -72,6 +74,17 @@ public final class Operator implements Scenario {
 
     private static void checkRecent(JsonNode list) {
         Violation.unless(list.findValues("waiting").isEmpty(), "an open checkout is listed as finished: %s", list);
+    }
+
+    private void checkWaiting(JsonNode list) {
+        for (JsonNode checkout : list.path("checkouts")) {
+            Violation.unless(
+                    Set.of("capture_request", "shopper")
+                            .contains(checkout.at("/waiting/cause").asString("")),
+                    "a checkout that waits for no client is listed as waiting: %s",
+                    checkout);
+            world.time().count("waiting checkouts listed", 1);
+        }
     }
 
     /** Returns whether every shard answered, since a silent one adds nothing to the total. */

@@ -2,7 +2,9 @@ package pay.tessaly.simulation.pending;
 
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import pay.tessaly.simulation.reconcile.LateFacts;
 import pay.tessaly.simulation.reconcile.Trade;
@@ -84,10 +86,33 @@ public final class DeferredLegs implements Scenario {
         requireSame("events", released, events, event -> event.path("data").toString());
         checkBalances(replay);
         checkPeriod(journal);
+        readAll("/v1/payout-runs?limit=5", "runs").forEach(run -> checkReturns(run, journal));
         market.legs().stream()
                 .map(leg -> leg.checkout)
                 .distinct()
                 .forEach(checkout -> checkEntriesOf(checkout, journal));
+    }
+
+    private void checkReturns(JsonNode run, List<JsonNode> journal) {
+        Map<String, Long> bySeller = new HashMap<>();
+        for (JsonNode entry : journal) {
+            if (entry.path("kind").asString().equals("payout_returned")
+                    && entry.path("payout").equals(run.path("payout_id"))) {
+                bySeller.merge(
+                        entry.path("seller").asString(),
+                        entry.at("/postings/0/debit").asLong(),
+                        Long::sum);
+            }
+        }
+        long amount = bySeller.values().stream().mapToLong(Long::longValue).sum();
+        time.count("returned payouts of runs", bySeller.size());
+        Violation.unless(
+                !run.has("returned")
+                        || (run.at("/returned/count").asInt() == bySeller.size()
+                                && run.at("/returned/amount").asLong() == amount),
+                "%s came back of %s",
+                bySeller,
+                run);
     }
 
     private void checkEntriesOf(String checkout, List<JsonNode> journal) {

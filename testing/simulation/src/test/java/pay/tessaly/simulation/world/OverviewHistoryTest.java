@@ -2,7 +2,10 @@ package pay.tessaly.simulation.world;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import tools.jackson.databind.JsonNode;
 
 class OverviewHistoryTest {
@@ -18,6 +21,37 @@ class OverviewHistoryTest {
         time.passMs(30_000);
 
         assertThat(world.client().get("/healthz").path("status").asString()).isEqualTo("running");
+    }
+
+    /** The fault ends at each second between two recordings. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aNodeThatWasFrozenOrCutOffBlamesNoOther(boolean freezes) {
+        ApiWorld api = new ApiWorld();
+        api.world.machines().forEach(Machine::recordOverviews);
+        Machine victim = api.world.machine("n1");
+        for (int second = 0; second < 10; second++) {
+            // Its shards have new leaders by the next recording.
+            api.time.passMs(30_100 - api.time.nowMs() % 10_000);
+            Runnable end = freezes ? victim.freeze() : api.cutOff(victim);
+            api.time.passMs(40_000 + 1000 * second + 850);
+            end.run();
+            if (freezes) {
+                JsonNode now = api.takes(victim, "GET /v1/overview").body();
+                assertThat(now.at("/cluster/silent_nodes")).isEmpty();
+                assertThat(now.at("/cluster/leaderless_shards").asInt()).isZero();
+            }
+        }
+        api.time.passMs(20_000);
+
+        List<JsonNode> history =
+                api.takes(victim, "GET /v1/overview/history").body().findValues("cluster");
+        assertThat(history)
+                .extracting(each -> each.path("silent_nodes").toString())
+                .containsOnly("[]", "[\"n1\"]");
+        assertThat(history)
+                .extracting(each -> each.path("leaderless_shards").asInt())
+                .containsOnly(0);
     }
 
     @Test
