@@ -44,15 +44,13 @@ public final class Problem extends RuntimeException {
         return problem;
     }
 
-    /** @param ageMs a client may take a request to be new if it first sent it more recently than this */
-    public static Problem oldEra(String current, long ageMs) {
+    public static Problem oldEra(String current) {
         Problem problem = new Problem(
                 409,
                 "old_era",
                 "a restore lost history, and this may repeat a request from before it; if it is new, send it with the header Tpay-Era: "
                         + current);
-        problem.headers =
-                Headers.of("content-type", TYPE, ERA_HEADER, current, "tpay-new-within-ms", Long.toString(ageMs));
+        problem.headers = Headers.of("content-type", TYPE, ERA_HEADER, current);
         return problem;
     }
 

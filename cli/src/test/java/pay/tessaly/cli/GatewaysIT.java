@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import pay.tessaly.cli.local.AdminClient;
 import pay.tessaly.client.Checkout;
+import pay.tessaly.client.Era;
 import pay.tessaly.client.Order;
 import pay.tessaly.client.Payout;
 import pay.tessaly.client.Tessaly;
@@ -75,7 +76,7 @@ class GatewaysIT {
                             .contains("succeeded"));
             await(
                     "the payout is paid",
-                    () -> client.createPayout("s", "p", "USD", 1000, "b", Wait.NONE)
+                    () -> client.createPayout("s", "p", Era.FIRST, "USD", 1000, "b", Wait.NONE)
                                     .status()
                             == Payout.Status.PAID);
             assertThat(tpay(cluster, 0, "", "reconcile")).contains("Reconciled");
@@ -120,7 +121,7 @@ class GatewaysIT {
     private static Checkout sell(Tessaly client, String id, Order order) throws Exception {
         await(
                 id + " completes",
-                () -> client.createCheckout(id, order, Wait.NONE).status() == Checkout.Status.COMPLETED);
+                () -> client.createCheckout(id, Era.FIRST, order, Wait.NONE).status() == Checkout.Status.COMPLETED);
         return client.getCheckout(id, Wait.NONE);
     }
 

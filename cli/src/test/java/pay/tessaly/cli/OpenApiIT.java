@@ -26,6 +26,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.api.openapi.OpenApi;
 import pay.tessaly.cli.local.AdminClient;
 import pay.tessaly.cli.local.AdminClient.Answer;
@@ -95,17 +97,35 @@ class OpenApiIT {
                 payable 449999999900
                 entries 3
                 nodes 3
+                changed after 412
                 """);
     }
 
-    @Test
-    void theHeadersAndEventsThatTheTextNamesAreDeclared() {
+    @ParameterizedTest
+    @CsvSource({
+        "put, /v1/checkouts/{id}, Era Actor",
+        "put, /v1/checkouts/{checkout}/refunds/{id}, Era Actor",
+        "put, /v1/checkouts/{checkout}/full-refunds/{id}, Era Actor",
+        "put, /v1/sellers/{seller}/payouts/{id}, Era Actor",
+        "post, /v1/checkouts/{id}/legs/{seller}/capture, Request-Id Actor",
+        "delete, /v1/payout-holds/{id}, Settings-Version Actor",
+        "delete, /v1/sellers/{seller}/payout-holds/{id}, Settings-Version Actor",
+        "put, /v1/webhooks/{id}, Settings-Version Request-Id Actor"
+    })
+    void theHeadersThatACallReadsAreDeclared(String method, String path, String names) {
         assertThat(document.path("paths")
-                        .path("/v1/webhooks/{id}")
-                        .at("/put/parameters")
+                        .path(path)
+                        .path(method)
+                        .path("parameters")
                         .valueStream()
-                        .map(each -> resolve(each).path("name").asString()))
-                .contains("Tpay-Request-Id");
+                        .map(each -> resolve(each).path("name").asString())
+                        .filter(name -> name.startsWith("Tpay-"))
+                        .map(name -> name.substring("Tpay-".length())))
+                .containsExactly(names.split(" "));
+    }
+
+    @Test
+    void soAreTheEvents() {
         JsonNode sent = document.at("/webhooks/event/post/requestBody");
         String event = "{\"id\": \"e\", \"type\": \"funds.released\", \"data\": {}}";
         assertThat(faults(sent, "application/json", event).toString()).contains("seller");

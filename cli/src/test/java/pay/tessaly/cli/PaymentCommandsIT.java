@@ -28,6 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.cli.local.Ports;
 import pay.tessaly.client.Checkout;
 import pay.tessaly.client.Debt;
+import pay.tessaly.client.Era;
 import pay.tessaly.client.Order;
 import pay.tessaly.client.Payout;
 import pay.tessaly.client.Refund;
@@ -111,14 +112,15 @@ class PaymentCommandsIT {
         tpay(0, BUY.formatted("deferred", "tok_visa", legs));
         assertThat(tpay(0, "funds list s-31")).containsPattern("deferred +USD +500 +2999-01-01");
         try (Tessaly pay = new Tessaly(List.of(URI.create(urls.split(",", -1)[0])), key)) {
-            pay.createRefund("deferred", "r-1", "s-30", 500, WAIT);
+            pay.createRefund("deferred", "r-1", Era.FIRST, "s-30", 500, WAIT);
             assertThat(pay.getFunds("deferred", "s-30").amount()).isEqualTo(450);
-            assertThat(pay.createPayout("s-30", "early", "USD", 1, WAIT).reason())
+            assertThat(pay.createPayout("s-30", "early", Era.FIRST, "USD", 1, WAIT)
+                            .reason())
                     .isEqualTo("insufficient_funds");
             assertThat(tpay(0, "funds release deferred s-30")).containsPattern("released by: +call");
             assertThat(pay.releaseFunds("deferred", "s-30").releasedAt()).isNotNull();
-            pay.createPayout("s-30", "all", "USD", 450, WAIT);
-            pay.createRefund("deferred", "r-2", "s-30", 500, WAIT);
+            pay.createPayout("s-30", "all", Era.FIRST, "USD", 450, WAIT);
+            pay.createRefund("deferred", "r-2", Era.FIRST, "s-30", 500, WAIT);
 
             List<Object> seen = new ArrayList<>();
             pay.forEachDebt(seen::add);
@@ -294,11 +296,12 @@ class PaymentCommandsIT {
             Checkout found = desk.findByOperation(operation).checkouts().getFirst();
             assertThat(found.metadata()).isEqualTo(Map.of("cart", "7"));
             assertThat(found.legs()).extracting(Checkout.Leg::refunded).containsExactly(500L, 0L);
-            assertThat(desk.refundAll("told", "g", RefundNote.because("lost"), WAIT)
+            assertThat(desk.refundAll("told", "g", Era.FIRST, RefundNote.because("lost"), WAIT)
                             .refunds())
                     .extracting(Refund::id, Refund::amount, Refund::key, Refund::refundReason)
                     .containsExactly(tuple("g.all-1", 300L, "desk", "lost"));
-            assertThat(desk.refundAll("told", "h", RefundNote.NONE, WAIT).amount())
+            assertThat(desk.refundAll("told", "h", Era.FIRST, RefundNote.NONE, WAIT)
+                            .amount())
                     .isZero();
             assertThat(desk.listRefunds("told")).hasSize(3);
             assertThat(desk.findByShopper("teller", "").checkouts())
@@ -315,7 +318,7 @@ class PaymentCommandsIT {
                         new Tessaly(Stream.of(urls.split(",")).map(URI::create).toList(), key);
                 ExecutorService shoppers = Executors.newFixedThreadPool(16)) {
             List<Future<Checkout>> checkouts = IntStream.range(0, count)
-                    .mapToObj(i -> shoppers.submit(() -> client.createCheckout("java-" + i, order, WAIT)))
+                    .mapToObj(i -> shoppers.submit(() -> client.createCheckout("java-" + i, Era.FIRST, order, WAIT)))
                     .toList();
             checkouts.get(count / 4).get();
             up.process()
@@ -329,9 +332,11 @@ class PaymentCommandsIT {
                 assertThat(checkout.get().status()).isEqualTo(Checkout.Status.COMPLETED);
             }
 
-            assertThat(client.createRefund("java-0", "r", "s-4", 100, WAIT).status())
+            assertThat(client.createRefund("java-0", "r", Era.FIRST, "s-4", 100, WAIT)
+                            .status())
                     .isEqualTo(Refund.Status.SUCCEEDED);
-            assertThat(client.createPayout("s-4", "p", "EUR", 90, WAIT).status())
+            assertThat(client.createPayout("s-4", "p", Era.FIRST, "EUR", 90, WAIT)
+                            .status())
                     .isEqualTo(Payout.Status.PAID);
             assertThat(client.getBalance("seller:s-4:payable", "EUR").balance()).isEqualTo((count - 2) * 90);
         }

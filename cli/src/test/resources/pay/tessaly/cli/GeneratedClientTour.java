@@ -22,30 +22,39 @@ public final class GeneratedClientTour {
         client.setRequestInterceptor(request -> request.header("Authorization", "Bearer " + System.getenv("TPAY_KEY")));
         PaymentsApi payments = new PaymentsApi(client);
         LedgerApi ledger = new LedgerApi(client);
+        String era = payments.getEra().getEra();
 
         Order order = new Order()
                 .shopper("u-1")
                 .currency("gbp")
                 .paymentMethod("tok_visa")
                 .addLegsItem(new OrderLeg().seller("gen").amount(AMOUNT).fee(100L));
-        System.out.println("checkout " + payments.createCheckout("gen-1", order, WAIT, null).getStatus());
+        System.out.println("checkout " + payments.createCheckout("gen-1", order, WAIT, null, era, "ann").getStatus());
 
         order.capture(Capture.MANUAL);
-        System.out.println("manual " + payments.createCheckout("gen-2", order, WAIT, "authorized").getStatus());
-        Checkout canceled = payments.cancelCheckout("gen-2", WAIT, null);
+        System.out.println("manual " + payments.createCheckout("gen-2", order, WAIT, "authorized", era, null).getStatus());
+        Checkout canceled = payments.cancelCheckout("gen-2", WAIT, null, null);
         System.out.println("cancel " + canceled.getStatus() + " " + canceled.getReason());
         try {
-            payments.createCheckout("gen-1", order, null, null);
+            payments.createCheckout("gen-1", order, null, null, era, null);
         } catch (ApiException reused) {
             System.out.println("reuse " + reused.getCode());
         }
 
         RefundRequest half = new RefundRequest().seller("gen").amount(AMOUNT / 2);
-        System.out.println("refund fee " + payments.createRefund("gen-1", "r", half, WAIT).getFee());
+        System.out.println("refund fee " + payments.createRefund("gen-1", "r", half, WAIT, era, null).getFee());
         Money money = new Money().currency("GBP").amount(50L);
-        System.out.println("payout " + payments.createPayout("gen", "p", money, WAIT).getStatus());
+        System.out.println("payout " + payments.createPayout("gen", "p", money, WAIT, era, null).getStatus());
         System.out.println("payable " + ledger.getAccount("seller:gen:payable", "GBP").getBalance());
         System.out.println("entries " + ledger.getCheckoutEntries("gen-1", null, null).getEntries().size());
-        System.out.println("nodes " + new OperationsApi(client).getCluster().getNodes().size());
+        OperationsApi operations = new OperationsApi(client);
+        System.out.println("nodes " + operations.getCluster().getNodes().size());
+        try {
+            operations.clearLeaderZone("0", "once", null);
+        } catch (ApiException dated) {
+            String version = dated.getResponseHeaders().firstValue("Tpay-Settings-Version").orElseThrow();
+            operations.clearLeaderZone(version, "once", null);
+            System.out.println("changed after " + dated.getCode());
+        }
     }
 }

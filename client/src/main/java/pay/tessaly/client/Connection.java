@@ -23,7 +23,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLHandshakeException;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.client.TessalyException.OutcomeUnknown;
 import pay.tessaly.client.TessalyException.Rejected;
 import pay.tessaly.client.TessalyException.Unavailable;
@@ -43,8 +42,7 @@ public final class Connection implements AutoCloseable {
     private final Nodes nodes;
     private final String key;
     private final String actor;
-    private final Eras eras;
-    private final @Nullable String chosenEra;
+    private final Era era;
     private final Retries retries;
     private final HttpClient http;
 
@@ -61,17 +59,15 @@ public final class Connection implements AutoCloseable {
         this.nodes = new Nodes(urls, System::nanoTime);
         this.key = key;
         actor = "";
-        eras = new Eras();
-        chosenEra = null;
+        era = Era.FIRST;
         this.retries = retries;
         this.http = http.version(HttpClient.Version.HTTP_1_1)
                 .connectTimeout(CONNECT_TIMEOUT)
                 .build();
     }
 
-    private Connection(Connection shared, String actor, @Nullable String chosenEra) {
-        eras = shared.eras;
-        this.chosenEra = chosenEra;
+    private Connection(Connection shared, String actor, Era era) {
+        this.era = era;
         nodes = shared.nodes;
         key = shared.key;
         this.actor = actor;
@@ -92,14 +88,11 @@ public final class Connection implements AutoCloseable {
         String header = person.matches("(?!UTF-8'')[ -~]*")
                 ? person
                 : "UTF-8''" + URLEncoder.encode(person, StandardCharsets.UTF_8).replace("+", "%20");
-        return new Connection(this, header, chosenEra);
+        return new Connection(this, header, era);
     }
 
-    /** The same connections, with this {@code Tpay-Era} on each call. See {@link Tessaly#inEra}. */
-    public Connection inEra(String era) {
-        if (!era.matches("[0-9a-z]*")) {
-            throw new IllegalArgumentException("the era must be one that the cluster gave");
-        }
+    /** The same connections, with this {@code Tpay-Era} on each call. Until then it is {@link Era#FIRST}. */
+    public Connection inEra(Era era) {
         return new Connection(this, actor, era);
     }
 
@@ -189,7 +182,6 @@ public final class Connection implements AutoCloseable {
         long endNanos = System.nanoTime() + deadline.toNanos();
         boolean isWrite = !method.equals("GET");
         CallMarks marks = new CallMarks();
-        Eras.Call era = eras.begin(method, target, chosenEra);
         boolean mayBeSaved = false;
         int unreachableInARow = 0;
         for (int failures = 1; ; failures++) {
@@ -201,7 +193,6 @@ public final class Connection implements AutoCloseable {
             try {
                 Reply reply = attempt(
                         marks,
-                        era.era(),
                         method,
                         node + target,
                         json,
@@ -212,7 +203,7 @@ public final class Connection implements AutoCloseable {
                     }
                     return reply;
                 }
-                if (era.follow(reply) || marks.follow(reply)) {
+                if (marks.follow(reply)) {
                     continue;
                 }
                 why = reply.detail();
@@ -274,13 +265,13 @@ public final class Connection implements AutoCloseable {
     }
 
     /** The request's own timeout ends with the headers, so a body that stalls needs this one. */
-    private Reply attempt(CallMarks marks, String era, String method, String url, String json, Duration timeout)
+    private Reply attempt(CallMarks marks, String method, String url, String json, Duration timeout)
             throws IOException, InterruptedException {
         HttpRequest.Builder request = marks.addTo(authorized(url))
                 .header("Content-Type", "application/json")
                 .method(method, json.isEmpty() ? BodyPublishers.noBody() : BodyPublishers.ofString(json));
-        if (!era.isEmpty()) {
-            request.header(Eras.HEADER, era);
+        if (!era.equals(Era.FIRST)) {
+            request.header("Tpay-Era", era.name());
         }
         if (!actor.isEmpty()) {
             request.header("Tpay-Actor", actor);

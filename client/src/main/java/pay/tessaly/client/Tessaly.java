@@ -15,7 +15,7 @@ import tools.jackson.databind.json.JsonMapper;
 /**
  * Checkouts, refunds, payouts and balances. Make one and share it between threads.
  *
- * <p>The caller chooses each id and should save it before the call, since the id is what makes a repeat safe. A
+ * <p>The caller chooses each id and should save it with its {@link Era} before the call, since those make a repeat safe. A
  * declined payment is no exception: it is a result, with its status and reason.
  */
 public final class Tessaly implements AutoCloseable {
@@ -40,21 +40,14 @@ public final class Tessaly implements AutoCloseable {
         return new Tessaly(connection.actingFor(person));
     }
 
-    /** The cluster's era, which each restore that loses history changes. It is empty until the first. */
-    public String era() throws TessalyException, InterruptedException {
-        return connection.send("GET", "/v1/era", "").json().path("era").asString();
+    /** The present one, for a payment that has never been sent. It may be kept until a new payment gets {@code old_era}. */
+    public Era era() throws TessalyException, InterruptedException {
+        return new Era(connection.send("GET", "/v1/era", "").json().path("era").asString());
     }
 
-    /**
-     * A client for payments that were first sent in this {@link #era}. If a restore has lost one that failed, its repeat then gets {@code old_era},
-     * and isn't made. Save the era with each id. Without it, new payments too get {@code old_era} until the restore is finished.
-     */
-    public Tessaly inEra(String era) {
-        return new Tessaly(connection.inEra(era));
-    }
-
-    public Checkout createCheckout(String id, Order order, Wait wait) throws TessalyException, InterruptedException {
-        return call("PUT", Paths.checkout(id), "", order.toJson(), wait, Checkout.class);
+    public Checkout createCheckout(String id, Era era, Order order, Wait wait)
+            throws TessalyException, InterruptedException {
+        return create(Paths.checkout(id), era, order.toJson(), wait, Checkout.class);
     }
 
     public Checkout getCheckout(String id, Wait wait) throws TessalyException, InterruptedException {
@@ -91,21 +84,23 @@ public final class Tessaly implements AutoCloseable {
         return JSON.treeToValue(connection.sendAndAwaitLeg(checkout, seller, "/cancel", "", wait), Checkout.class);
     }
 
-    public Refund createRefund(String checkout, String id, String seller, long amount, Wait wait)
+    public Refund createRefund(String checkout, String id, Era era, String seller, long amount, Wait wait)
             throws TessalyException, InterruptedException {
-        return createRefund(checkout, id, seller, amount, RefundNote.NONE, wait);
+        return createRefund(checkout, id, era, seller, amount, RefundNote.NONE, wait);
     }
 
-    public Refund createRefund(String checkout, String id, String seller, long amount, RefundNote note, Wait wait)
+    public Refund createRefund(
+            String checkout, String id, Era era, String seller, long amount, RefundNote note, Wait wait)
             throws TessalyException, InterruptedException {
-        return createRefund(checkout, id, seller, RefundTerms.of(amount), note, wait);
+        return createRefund(checkout, id, era, seller, RefundTerms.of(amount), note, wait);
     }
 
     /** @param leg a seller, or the name of a platform leg */
-    public Refund createRefund(String checkout, String id, String leg, RefundTerms terms, RefundNote note, Wait wait)
+    public Refund createRefund(
+            String checkout, String id, Era era, String leg, RefundTerms terms, RefundNote note, Wait wait)
             throws TessalyException, InterruptedException {
         String body = note.toJson(terms.fieldsFor(leg));
-        return call("PUT", Paths.refund(checkout, id), "", body, wait, Refund.class);
+        return create(Paths.refund(checkout, id), era, body, wait, Refund.class);
     }
 
     public Refund getRefund(String checkout, String id, Wait wait) throws TessalyException, InterruptedException {
@@ -113,16 +108,16 @@ public final class Tessaly implements AutoCloseable {
     }
 
     /** Gives back all that remains of the order. */
-    public FullRefund refundAll(String checkout, String id, RefundNote note, Wait wait)
+    public FullRefund refundAll(String checkout, String id, Era era, RefundNote note, Wait wait)
             throws TessalyException, InterruptedException {
-        return call("PUT", Paths.fullRefund(checkout, id), "", note.toJson(Map.of()), wait, FullRefund.class);
+        return create(Paths.fullRefund(checkout, id), era, note.toJson(Map.of()), wait, FullRefund.class);
     }
 
     /** Gives back all that remains of one seller's leg. */
-    public FullRefund refundAll(String checkout, String id, String seller, RefundNote note, Wait wait)
+    public FullRefund refundAll(String checkout, String id, Era era, String seller, RefundNote note, Wait wait)
             throws TessalyException, InterruptedException {
         String body = note.toJson(Map.of("seller", seller));
-        return call("PUT", Paths.fullRefund(checkout, id), "", body, wait, FullRefund.class);
+        return create(Paths.fullRefund(checkout, id), era, body, wait, FullRefund.class);
     }
 
     public FullRefund getFullRefund(String checkout, String id, Wait wait)
@@ -152,17 +147,18 @@ public final class Tessaly implements AutoCloseable {
                 connection.send("GET", "/v1/search/checkouts?" + query, "").text(), Found.class);
     }
 
-    public Payout createPayout(String seller, String id, String currency, long amount, Wait wait)
+    public Payout createPayout(String seller, String id, Era era, String currency, long amount, Wait wait)
             throws TessalyException, InterruptedException {
         String body = JSON.writeValueAsString(Map.of("currency", currency, "amount", amount));
-        return call("PUT", Paths.payout(seller, id), "", body, wait, Payout.class);
+        return create(Paths.payout(seller, id), era, body, wait, Payout.class);
     }
 
     /** Draws it on this gateway, whatever that holds. */
-    public Payout createPayout(String seller, String id, String currency, long amount, String gateway, Wait wait)
+    public Payout createPayout(
+            String seller, String id, Era era, String currency, long amount, String gateway, Wait wait)
             throws TessalyException, InterruptedException {
         String body = JSON.writeValueAsString(Map.of("currency", currency, "amount", amount, "gateway", gateway));
-        return call("PUT", Paths.payout(seller, id), "", body, wait, Payout.class);
+        return create(Paths.payout(seller, id), era, body, wait, Payout.class);
     }
 
     public Payout getPayout(String seller, String id, Wait wait) throws TessalyException, InterruptedException {
@@ -228,6 +224,11 @@ public final class Tessaly implements AutoCloseable {
             after = page.path("next").asString("");
             more = page.required("more").asBoolean();
         }
+    }
+
+    private <T> T create(String path, Era era, String body, Wait wait, Class<T> type)
+            throws TessalyException, InterruptedException {
+        return JSON.treeToValue(connection.inEra(era).sendAndWait("PUT", path, "", body, wait), type);
     }
 
     private <T> T call(String method, String path, String action, String body, Wait wait, Class<T> type)

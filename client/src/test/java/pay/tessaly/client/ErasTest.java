@@ -5,101 +5,67 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpExchange;
 import java.io.IOException;
-import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.function.Executable;
 
+/** The node is one that has been restored, and whose era is {@code second}. */
 @Timeout(60)
 class ErasTest {
-    private volatile String era = "";
-    private volatile long resumedNanos;
-    private volatile boolean finished = true;
+    private static final Order ORDER = new Order("u", "USD", "tok", List.of(new Order.Leg("s", 5, 0, 0)));
+
+    private final List<String> named = new CopyOnWriteArrayList<>();
 
     @Test
-    void aNewPaymentFollowsARestoreAndARepeatDoesNot() throws Exception {
+    void noPaymentOfAnEarlierEraIsEverSentInThePresentOne() throws Exception {
         try (var nodes = new ScriptedNodes(1, this::answer);
-                var client = new Connection(nodes.urls(), "key", Retries.DEFAULT)) {
-            put(client, "old");
-            resume(Duration.ZERO);
-            assertThatThrownBy(() -> put(client, "old")).hasMessageContaining("old_era");
-            assertThat(put(client, "new").status()).isEqualTo(200);
-            assertThat(put(client, "new").status()).isEqualTo(200);
-            assertThatThrownBy(() -> put(client, "old")).hasMessageContaining("old_era");
-            assertThatThrownBy(() -> put(client.inEra(""), "anothers")).hasMessageContaining("old_era");
-            assertThat(put(client.inEra("second"), "old").status()).isEqualTo(200);
+                var pay = new Tessaly(nodes.urls(), "key")) {
+            assertThat(pay.era()).isEqualTo(new Era("second"));
+
+            for (Executable payment : paymentsOf(pay, new Era("first"))) {
+                assertThatThrownBy(payment::execute).hasMessageContaining("old_era");
+            }
+            for (Executable payment : paymentsOf(pay, Era.FIRST)) {
+                assertThatThrownBy(payment::execute).hasMessageContaining("old_era");
+            }
+            assertThat(named).containsOnly("first", "null").hasSize(12);
         }
     }
 
     @Test
-    void aCallThatOutlastsARestoreKeepsItsEra() throws Exception {
-        try (var nodes = new ScriptedNodes(
-                        1,
-                        exchange -> {
-                            resume(Duration.ZERO);
-                            ScriptedNodes.problem(504, "outcome_unknown").play(exchange);
-                        },
-                        this::answer);
-                var client = new Connection(nodes.urls(), "key", Retries.DEFAULT)) {
-            assertThatThrownBy(() -> put(client, "old")).hasMessageContaining("old_era");
-            assertThat(put(client, "new").status()).isEqualTo(200);
-        }
-    }
-
-    @Test
-    void aNewPaymentIsMadeThoughItsFirstAttemptFails() throws Exception {
-        resume(Duration.ofMinutes(1));
+    void aNewOneKeepsItsEraThoughItsFirstAttemptFails() throws Exception {
         try (var nodes = new ScriptedNodes(1, ScriptedNodes.problem(503, "unavailable"), this::answer);
                 var client = new Connection(nodes.urls(), "key", Retries.DEFAULT)) {
-            assertThat(put(client, "new").status()).isEqualTo(200);
+            assertThat(client.inEra(new Era("second"))
+                            .actingFor("ann")
+                            .send("PUT", "/v1/sellers/s/payouts/p", "{}")
+                            .status())
+                    .isEqualTo(200);
         }
     }
 
-    @Test
-    void aNewProcessClaimsNoEraUntilTheRestoreIsFinished() throws Exception {
-        resume(Duration.ofMinutes(1));
-        finished = false;
-        try (var nodes = new ScriptedNodes(1, this::answer);
-                var client = new Connection(nodes.urls(), "key", Retries.DEFAULT)) {
-            assertThatThrownBy(() -> put(client, "anothers")).hasMessageContaining("old_era");
-            assertThat(put(client.inEra("second"), "new").status()).isEqualTo(200);
-        }
+    private static List<Executable> paymentsOf(Tessaly pay, Era era) {
+        return List.of(
+                () -> pay.createCheckout("c", era, ORDER, Wait.NONE),
+                () -> pay.createRefund("c", "r", era, "s", 5, Wait.NONE),
+                () -> pay.refundAll("c", "r", era, RefundNote.NONE, Wait.NONE),
+                () -> pay.refundAll("c", "r", era, "s", RefundNote.NONE, Wait.NONE),
+                () -> pay.createPayout("s", "p", era, "USD", 5, Wait.NONE),
+                () -> pay.createPayout("s", "p", era, "USD", 5, "b", Wait.NONE));
     }
 
-    @Test
-    @ExpectedToFail(value = "restore-charges-a-rejected-order", withExceptions = AssertionError.class)
-    void norForAnothersOldIdAfterwards() throws Exception {
-        try (var nodes = new ScriptedNodes(1, this::answer);
-                var first = new Connection(nodes.urls(), "key", Retries.DEFAULT);
-                var second = new Connection(nodes.urls(), "key", Retries.DEFAULT)) {
-            put(first, "old");
-            resume(Duration.ofMinutes(1));
-
-            assertThatThrownBy(() -> put(second, "old")).hasMessageContaining("old_era");
-        }
-    }
-
-    /** An age of 0 would say that the restore isn't finished. */
-    private void resume(Duration ago) {
-        resumedNanos = System.nanoTime() - ago.toNanos();
-        era = "second";
-        while (ageMs() == 0) {
-            Thread.onSpinWait();
-        }
-    }
-
-    private long ageMs() {
-        return Duration.ofNanos(System.nanoTime() - resumedNanos).toMillis();
-    }
-
-    private static Reply put(Connection client, String id) throws Exception {
-        return client.send("PUT", "/v1/sellers/s/payouts/" + id, "{}");
-    }
-
+    /** Its refusal has the headers by which a node of 0.6 let a client take the era up. */
     private void answer(HttpExchange exchange) throws IOException {
-        boolean isNew = era.isEmpty() || era.equals(exchange.getRequestHeaders().getFirst(Eras.HEADER));
-        exchange.getResponseHeaders().add(Eras.HEADER, era);
-        exchange.getResponseHeaders().add(Eras.NEW_WITHIN, Long.toString(finished ? ageMs() : 0));
-        (isNew ? ScriptedNodes.reply(200, "{}") : ScriptedNodes.problem(409, "old_era")).play(exchange);
+        if (exchange.getRequestMethod().equals("GET")) {
+            ScriptedNodes.reply(200, "{\"era\": \"second\"}").play(exchange);
+            return;
+        }
+        String era = String.valueOf(exchange.getRequestHeaders().getFirst("Tpay-Era"));
+        named.add(era);
+        exchange.getResponseHeaders().add("Tpay-Era", "second");
+        exchange.getResponseHeaders().add("Tpay-New-Within-Ms", "3600000");
+        (era.equals("second") ? ScriptedNodes.reply(200, "{}") : ScriptedNodes.problem(409, "old_era")).play(exchange);
     }
 }

@@ -286,6 +286,6 @@ class TessalyTest {
     }
 
     private Checkout create(Wait wait) throws TessalyException, InterruptedException {
-        return client.createCheckout("c-1", ORDER, wait);
+        return client.createCheckout("c-1", Era.FIRST, ORDER, wait);
     }
 }

@@ -259,8 +259,7 @@ public final class RestoreRoutes {
             then.run();
             return;
         }
-        long wallMs = exchange.reactor().loop().wallMs();
-        new DirectoryWrites(exchange).revise(kind.setting(), now -> RestoredSettings.lifting(now, kind, wallMs), () -> {
+        new DirectoryWrites(exchange).revise(kind.setting(), now -> RestoredSettings.lifting(now, kind), () -> {
             LOG.info("the key {} ended the restore's pause of {}", exchange.keyName(), Json.name(kind));
             then.run();
         });

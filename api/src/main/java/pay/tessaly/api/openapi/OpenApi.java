@@ -2,6 +2,7 @@ package pay.tessaly.api.openapi;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -137,9 +138,7 @@ public final class OpenApi {
         });
         call.path("query")
                 .forEach(name -> parameters.addObject().put("$ref", "#/components/parameters/" + name.asString()));
-        if (route.access() == Route.Access.ADMIN && !route.method().equals("GET")) {
-            parameters.addObject().put("$ref", "#/components/parameters/requestId");
-        }
+        headersOf(route, call).forEach(name -> parameters.addObject().put("$ref", "#/components/parameters/" + name));
         if (call.has("body")) {
             content(
                     call.putObject("requestBody")
@@ -161,7 +160,22 @@ public final class OpenApi {
                     .collect(Collectors.joining(", "));
             call.put("description", (call.path("description").asString("") + " Scopes: " + scopes + ".").strip());
         }
-        return call.remove(List.of("path", "query", "body", "bodiless", "answers"));
+        return call.remove(List.of("path", "query", "headers", "body", "bodiless", "answers"));
+    }
+
+    private static List<String> headersOf(Route route, JsonNode call) {
+        List<String> names = new ArrayList<>();
+        call.path("headers").forEach(name -> names.add(name.asString()));
+        if (route.method().equals("GET")
+                || route.access() == Route.Access.GATEWAY
+                || route.access() == Route.Access.SETUP) {
+            return names;
+        }
+        if (route.access() == Route.Access.ADMIN) {
+            names.addAll(List.of("settingsVersion", "requestId"));
+        }
+        names.add("actor");
+        return names;
     }
 
     /** @param types a schema's name or a media type, or a list of them */

@@ -5,9 +5,7 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Scope;
-import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.recovery.Era;
-import pay.tessaly.engine.recovery.PayoutGate;
 import pay.tessaly.money.checkout.RestorationCommand;
 
 /** What a client needs after a restore that lost history: the {@link Era}, and a way to vouch for a hold from before it. */
@@ -24,13 +22,6 @@ public final class EraRoutes {
     static boolean saysItIsNew(Exchange exchange) {
         return !Era.mayBeBeforeLoss(
                 exchange.placement(), exchange.request().headers().get(Problem.ERA_HEADER));
-    }
-
-    /** Until the finish, an id that is new to one process may be another's old one, so no client may guess. */
-    static Problem oldEra(Exchange exchange) {
-        Placement placement = exchange.placement();
-        long ageMs = Era.ageMs(placement, exchange.reactor().loop().wallMs());
-        return Problem.oldEra(Era.of(placement), PayoutGate.isFinishAsked(placement) ? ageMs : 0);
     }
 
     private static void show(Exchange exchange) {

@@ -300,7 +300,7 @@ public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rule
 
     private static void requireEra(Exchange exchange) {
         if (!EraRoutes.saysItIsNew(exchange)) {
-            throw EraRoutes.oldEra(exchange);
+            throw Problem.oldEra(Era.of(exchange.placement()));
         }
     }
 

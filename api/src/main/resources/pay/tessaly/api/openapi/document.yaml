@@ -1,11 +1,11 @@
 # The frame of /openapi.json. Each other file here is a tag, with JSON `schemas` and with `calls` by method and path.
 # A call is an OpenAPI operation with these short forms:
 #   query:   names from components.parameters below
+#   headers: the same. Each write also gets `actor`, and an administrative one `settingsVersion` and `requestId`
 #   path:    the schema of each path parameter that isn't an Id
 #   body:    a schema's name, with `bodiless: true` if it may be left out
 #   answers: for each status, a schema's name or a media type, or a list of them
 # A $ref to a schema needs only its name. ListedValues adds the values of some schemas, and a schema for each kind of event.
-# Tpay-Actor is no parameter, since that would change the signature of every write in a generated client.
 openapi: 3.1.0
 info:
   title: Tessaly Pay
@@ -14,13 +14,7 @@ info:
     Any node answers any request. The caller chooses each id, and the id is the idempotency key, for ever: the same
     request again returns the resource as it is now, and another request under that id gets 409. A write's 200 or 202
     means that it is on disk on a majority. Amounts are whole minor units. Answers may gain fields, and their lists of values may grow.
-    An administrative write, or a payout hold's release, gets 428 `version_required` without the header `Tpay-Settings-Version`, and 412 `old_settings`
-    if that is 0 or too old. Send it again with the version in the answer's header of that name.
-    Any write may have a `Tpay-Actor` header of up to 255 characters, which names whom the key's holder acts for.
-    It may be percent-encoded after `UTF-8''`, as in RFC 8187.
-    It is saved beside the key's name, and isn't checked.
-    After a restore that lost history, a new checkout, refund or payout gets 409 `old_era` unless its `Tpay-Era` header is that of `GET /v1/era`.
-    That refusal names the era in the same header. A client may take it up for a request that it first sent within the refusal's `Tpay-New-Within-Ms`, which is 0 until the restore is finished.
+    A client that is to go on selling after a restore must send `Tpay-Era` with each checkout, refund and payout.
 servers:
   - url: http://127.0.0.1:7101
     description: The first node of `tpay up`
@@ -59,6 +53,8 @@ components:
         Retry-After. After 504, or no answer, a write may have been saved: send the same request again.
       headers:
         Retry-After: {description: Seconds., schema: {type: integer}}
+        Tpay-Era: {description: "With `old_era`, the present era.", schema: {type: string}}
+        Tpay-Settings-Version: {description: "With 412 or 428, the version to send the call again with.", schema: {type: string}}
       content:
         application/problem+json:
           schema: {$ref: Problem}
@@ -66,7 +62,25 @@ components:
     requestId:
       name: Tpay-Request-Id
       in: header
-      description: A random text that is the same in all attempts. By it a late copy of a change to the cluster's settings is dropped.
+      description: A random text that is the same in all attempts. By it a repeat is told from a second request with the same content.
+      schema: {type: string}
+    settingsVersion:
+      name: Tpay-Settings-Version
+      in: header
+      required: true
+      description: Send 0 at first. On 412 or 428, send the call again with the version in the answer's header of this name. A late copy can then undo no later change.
+      schema: {type: string, pattern: '^[0-9]{1,18}$'}
+    era:
+      name: Tpay-Era
+      in: header
+      description: >-
+        What `GET /v1/era` gave before this payment's first attempt. Save it with the id, and send the same with every repeat. After a restore that lost history, a
+        payment that the cluster has no record of gets 409 `old_era` unless it names the present era.
+      schema: {type: string}
+    actor:
+      name: Tpay-Actor
+      in: header
+      description: Whom the key's holder acts for, in up to 255 characters. It may be percent-encoded after `UTF-8''`, as in RFC 8187. It is saved beside the key's name, and isn't checked.
       schema: {type: string}
     wait:
       name: wait

@@ -1,6 +1,7 @@
 calls:
   POST /v1/checkouts/{id}/legs/{seller}/capture:
     operationId: captureLeg
+    headers: [requestId]
     summary: Capture one seller's leg of a manual checkout, for its amount or less
     description: >-
       The leg posts and ends alone. The status code and `wait` go by the leg, so 200 means that it has ended.

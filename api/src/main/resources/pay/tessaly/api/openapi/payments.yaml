@@ -1,6 +1,7 @@
 calls:
   PUT /v1/checkouts/{id}:
     operationId: createCheckout
+    headers: [era]
     summary: Charge a shopper for one or more sellers
     query: [wait, until]
     body: Order
@@ -43,6 +44,7 @@ calls:
     answers: {200: Checkout, 202: Checkout}
   PUT /v1/checkouts/{checkout}/refunds/{id}:
     operationId: createRefund
+    headers: [era]
     summary: Give back all or part of one leg
     description: The card and each source get their share. Fee and tax go back pro rata unless they are given, and more than is left of either gets 422. A refund that can't be made is saved as failed.
     query: [wait]
@@ -55,6 +57,7 @@ calls:
     answers: {200: Refund}
   PUT /v1/sellers/{seller}/payouts/{id}:
     operationId: createPayout
+    headers: [era]
     summary: Send a seller some of their payable balance
     description: A payout that the balance doesn't cover is saved as failed.
     query: [wait]

@@ -68,6 +68,7 @@ calls:
     answers: {200: Hold}
   DELETE /v1/payout-holds/{id}:
     operationId: releaseGlobalHold
+    headers: [settingsVersion]
     summary: Release a hold on all sellers, for good
     answers: {200: Hold}
   GET /v1/payout-holds:
@@ -85,6 +86,7 @@ calls:
     answers: {200: Hold}
   DELETE /v1/sellers/{seller}/payout-holds/{id}:
     operationId: releaseSellerHold
+    headers: [settingsVersion]
     summary: Release a hold on one seller, for good
     answers: {200: Hold}
   GET /v1/sellers/{seller}/payout-holds:

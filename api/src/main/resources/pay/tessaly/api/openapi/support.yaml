@@ -25,6 +25,7 @@ calls:
     answers: {200: RefundPage}
   PUT /v1/checkouts/{checkout}/full-refunds/{id}:
     operationId: createFullRefund
+    headers: [era]
     summary: Give back all that remains of an order, or of one seller's leg
     description: It makes one ordinary refund for each leg that has money left. The id has 57 characters at most.
     query: [wait]

@@ -289,7 +289,7 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         if (report.has("era")) {
             lines.add("""
                     Each new checkout, refund and payout now needs the header `Tpay-Era: %s`. Never add it to the repeat of an older request.
-                    Until the finish, give it to the commands in TPAY_ERA, and to the Java client by `inEra`.
+                    Give it to the commands by --era or TPAY_ERA. A Java program reads it by `era()`.
                     Confirm each older manual checkout before its capture, once its cancels have been sent again: `tpay checkout confirm ID`.""".formatted(report.path("era").asString()));
         }
         if (!paused && report.path("payouts_wait").asBoolean(false)) {

@@ -154,15 +154,19 @@ public final class CheckoutCommands extends PaymentCommand {
                 "Example: tpay checkout create order-1 --shopper u-1 --currency USD \\",
                 "           --token tok_visa --leg s-17:2599:260:193 --leg s-88:1000"
             })
-    void create(@Parameters(paramLabel = "ID", description = ID) String id, @Mixin Cart cart, @Mixin Patience patience)
+    void create(
+            @Parameters(paramLabel = "ID", description = ID) String id,
+            @Mixin Cart cart,
+            @Mixin EraOption era,
+            @Mixin Patience patience)
             throws InterruptedException {
         String path = Paths.checkout(id);
         String order = cart.order().toJson();
         if (cart.manual) {
             Wait wait = Wait.untilAuthorized(patience.afterWrite().limit());
-            expect(remote().callAndWait("PUT", path, "", order, wait), "authorized", "completed");
+            expect(era.on(remote()).callAndWait("PUT", path, "", order, wait), "authorized", "completed");
         } else {
-            expect(remote().callAndWait("PUT", path, "", order, patience.afterWrite()), "completed");
+            expect(era.on(remote()).callAndWait("PUT", path, "", order, patience.afterWrite()), "completed");
         }
     }
 
@@ -301,11 +305,14 @@ public final class CheckoutCommands extends PaymentCommand {
                     String seller,
             @Mixin RefundAmounts amounts,
             @Mixin RefundNoteOptions note,
+            @Mixin EraOption era,
             @Mixin Patience patience)
             throws InterruptedException {
         String body = note.toJson(
                 new RefundTerms(amounts.amount, amounts.fee, amounts.tax, amounts.platformShare).fieldsFor(seller));
-        expect(remote().callAndWait("PUT", Paths.refund(checkout, id), "", body, patience.afterWrite()), "succeeded");
+        expect(
+                era.on(remote()).callAndWait("PUT", Paths.refund(checkout, id), "", body, patience.afterWrite()),
+                "succeeded");
     }
 
     @Command(
@@ -322,11 +329,12 @@ public final class CheckoutCommands extends PaymentCommand {
                     @Nullable
                     String seller,
             @Mixin RefundNoteOptions note,
+            @Mixin EraOption era,
             @Mixin Patience patience)
             throws InterruptedException {
         String body = note.toJson(fields("seller", seller));
         expect(
-                remote().callAndWait("PUT", Paths.fullRefund(checkout, id), "", body, patience.afterWrite()),
+                era.on(remote()).callAndWait("PUT", Paths.fullRefund(checkout, id), "", body, patience.afterWrite()),
                 "succeeded");
     }
 

@@ -28,12 +28,13 @@ public final class PayoutCommands extends PaymentCommand {
                             description = "The gateway that pays. Default: one that has the money.")
                     @Nullable
                     String gateway,
+            @Mixin EraOption era,
             @Mixin Patience patience)
             throws InterruptedException {
         Map<String, Object> fields = new LinkedHashMap<>(money.fields());
         fields.putAll(Remote.fields("gateway", gateway));
         String body = Remote.json(fields);
-        expect(remote().callAndWait("PUT", Paths.payout(seller, id), "", body, patience.afterWrite()), "paid");
+        expect(era.on(remote()).callAndWait("PUT", Paths.payout(seller, id), "", body, patience.afterWrite()), "paid");
     }
 
     @Command(description = "Show a payout.")

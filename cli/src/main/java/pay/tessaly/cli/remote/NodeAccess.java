@@ -40,9 +40,7 @@ public final class NodeAccess {
             Destination destination = destination();
             Connection connection = new Connection(destination.urls(), destination.key(), RETRIES)
                     .actingFor(variable("TPAY_ACTOR").orElse(""));
-            // An empty one is that before the first restore.
-            String era = System.getenv("TPAY_ERA");
-            return new Remote(era == null ? connection : connection.inEra(era.strip()));
+            return new Remote(connection);
         } catch (IllegalArgumentException e) {
             throw CommandFailure.misuse(String.valueOf(e.getMessage()));
         }

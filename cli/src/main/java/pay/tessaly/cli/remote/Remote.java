@@ -136,7 +136,10 @@ public record Remote(Connection connection) {
                 case TessalyException.OutcomeUnknown _ ->
                     CommandFailure.unsettled("the outcome is unknown: " + cause + ". Run the same command again");
                 case TessalyException.Rejected rejected ->
-                    new CommandFailure(rejected.status() == 401 ? "the cluster doesn't accept this key" : cause);
+                    new CommandFailure(
+                            rejected.status() == 401
+                                    ? "the cluster doesn't accept this key"
+                                    : cause.replace("the header Tpay-Era: ", "--era "));
                 case TessalyException.Unavailable _ ->
                     new CommandFailure(
                             failure.getCause() instanceof SSLException

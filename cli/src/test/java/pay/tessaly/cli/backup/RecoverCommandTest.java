@@ -7,7 +7,6 @@ import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -103,17 +102,24 @@ class RecoverCommandTest {
         assertThat(said).contains("is the live one");
     }
 
-    @Test
-    void aCommandKeepsTheEmptyEraOfAClusterThatWasNeverRestored() throws IOException, InterruptedException {
+    @ParameterizedTest
+    @CsvSource({
+        "payout create s p --currency=USD --amount=5, null",
+        "payout create s p --currency=USD --amount=5 --era=first, first",
+        "checkout create c --shopper=u --currency=USD --token=t --leg=s:5 --era=first, first",
+        "checkout refund c r --seller=s --amount=5 --era=first, first",
+        "checkout refund-all c r --era=first, first"
+    })
+    void aCommandNamesOnlyTheEraThatItIsGiven(String command, String named) throws IOException, InterruptedException {
         List<String> eras = new CopyOnWriteArrayList<>();
-        run("payout create s p --currency=USD --amount=5", 1, exchange -> {
+        run(command, 1, exchange -> {
             eras.add(String.valueOf(exchange.getRequestHeaders().getFirst("Tpay-Era")));
             exchange.getResponseHeaders().add("Tpay-Era", "second");
             exchange.getResponseHeaders().add("Tpay-New-Within-Ms", "3600000");
             StubNode.answer(exchange, 409, "{\"code\": \"old_era\"}");
         });
 
-        assertThat(eras).containsOnly("null");
+        assertThat(eras).containsOnly(named);
     }
 
     private static String recover(HttpHandler cluster) throws IOException, InterruptedException {
@@ -126,7 +132,7 @@ class RecoverCommandTest {
             String java = ProcessHandle.current().info().command().orElseThrow();
             var command = new ProcessBuilder(java, "-cp", System.getProperty("java.class.path"), Main.class.getName());
             command.command().addAll(List.of((words + " --url=" + node.url()).split(" ", -1)));
-            command.environment().putAll(Map.of("TPAY_KEY", "key", "TPAY_ERA", ""));
+            command.environment().put("TPAY_KEY", "key");
             Process recover = command.redirectErrorStream(true).start();
             String said = new String(recover.getInputStream().readAllBytes(), UTF_8);
             assertThat(recover.waitFor()).as(said).isEqualTo(exitStatus);

@@ -11,8 +11,7 @@ import pay.tessaly.cluster.placement.Placement;
 public final class Era {
     private static final String SETTING = "era";
 
-    private static final String BEGAN_AT = "era-began";
-    public static final Map<String, String> NONE = Map.of(SETTING, "", BEGAN_AT, "");
+    public static final Map<String, String> NONE = Map.of(SETTING, "");
 
     private Era() {}
 
@@ -27,14 +26,7 @@ public final class Era {
                 || !(of(placement).isEmpty() || of(placement).equals(named));
     }
 
-    /** How long it has lasted. It is 0 if that isn't known. */
-    public static long ageMs(Placement placement, long wallMs) {
-        String beganAt = placement.settings().get(BEGAN_AT);
-        return beganAt == null ? 0 : Math.max(0, wallMs - Long.parseLong(beganAt));
-    }
-
-    public static Map<String, String> begunIn(Placement placement, long wallMs) {
-        return Map.of(
-                SETTING, Long.toString(placement.clusterId(), Character.MAX_RADIX), BEGAN_AT, Long.toString(wallMs));
+    public static Map<String, String> begunIn(Placement placement) {
+        return Map.of(SETTING, Long.toString(placement.clusterId(), Character.MAX_RADIX));
     }
 }

@@ -12,6 +12,7 @@ import java.util.Locale;
 import java.util.Objects;
 import pay.tessaly.client.Checkout;
 import pay.tessaly.client.Connection;
+import pay.tessaly.client.Era;
 import pay.tessaly.client.FullRefund;
 import pay.tessaly.client.Payout;
 import pay.tessaly.client.Refund;
@@ -42,7 +43,9 @@ public record OneOrder(Shop shop, Connection connection, String order) {
                 new Connection(Arrays.stream(urls.split(",")).map(URI::create).toList(), key, Retries.DEFAULT);
         try (Tessaly pay = new Tessaly(connection)) {
             String order = arguments.length > 0 ? arguments[0] : "order-" + System.currentTimeMillis();
-            OneOrder day = new OneOrder(new Shop(arguments.length > 0 ? pay : pay.inEra(pay.era())), connection, order);
+            // An order that is named may be a repeat, so its era must come from whoever saved it.
+            Era era = arguments.length > 0 ? new Era(System.getenv().getOrDefault("TPAY_ERA", "")) : pay.era();
+            OneOrder day = new OneOrder(new Shop(pay, era), connection, order);
             day.checkOut();
             day.ship();
             day.deliverAndRefund();

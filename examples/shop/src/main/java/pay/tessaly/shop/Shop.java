@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import pay.tessaly.client.Checkout;
+import pay.tessaly.client.Era;
 import pay.tessaly.client.FullRefund;
 import pay.tessaly.client.Funds;
 import pay.tessaly.client.LegTerms;
@@ -21,8 +22,10 @@ import pay.tessaly.client.Wait;
 /**
  * A marketplace's payments: one method for each thing that happens to an order. Every id comes from the shop's own records,
  * so after an exception or a status that isn't final, the same call can be made again.
+ *
+ * @param era the one that was saved with those ids before their first attempt
  */
-public record Shop(Tessaly pay) {
+public record Shop(Tessaly pay, Era era) {
     private static final String CURRENCY = "USD";
     private static final int FEE_PERCENT = 10;
     private static final int TAX_PERCENT = 8;
@@ -67,7 +70,7 @@ public record Shop(Tessaly pay) {
                 .withManualCapture()
                 .withThreeDSecure(URI.create("https://shop.example/orders/" + order))
                 .withMetadata(Map.of("channel", "web"));
-        return pay.createCheckout(order, payment, Wait.untilAuthorized(PATIENCE));
+        return pay.createCheckout(order, era, payment, Wait.untilAuthorized(PATIENCE));
     }
 
     /** For the page at the return URL. Confirm the order only if it is authorized. */
@@ -102,7 +105,7 @@ public record Shop(Tessaly pay) {
     public Refund returned(String order, String ticket, Parcel goods, String why)
             throws TessalyException, InterruptedException {
         return pay.createRefund(
-                order, ticket, goods.seller, goods.total(), RefundNote.because(why), Wait.untilFinal(PATIENCE));
+                order, ticket, era, goods.seller, goods.total(), RefundNote.because(why), Wait.untilFinal(PATIENCE));
     }
 
     /** For what is the platform's fault, so it costs the seller nothing. */
@@ -111,6 +114,7 @@ public record Shop(Tessaly pay) {
         return pay.createRefund(
                 order,
                 ticket,
+                era,
                 seller,
                 RefundTerms.of(amount).withPlatformShare(amount),
                 RefundNote.because(why),
@@ -120,7 +124,7 @@ public record Shop(Tessaly pay) {
     /** Gives back whatever is left of the seller's leg. */
     public FullRefund returnedAll(String order, String ticket, String seller, String why)
             throws TessalyException, InterruptedException {
-        return pay.refundAll(order, ticket, seller, RefundNote.because(why), Wait.untilFinal(PATIENCE));
+        return pay.refundAll(order, ticket, era, seller, RefundNote.because(why), Wait.untilFinal(PATIENCE));
     }
 
     public long payable(String seller) throws TessalyException, InterruptedException {
@@ -139,6 +143,6 @@ public record Shop(Tessaly pay) {
 
     /** Save the amount with the id first: the balance falls once the payout is made, and a repeat must ask for the same. */
     public Payout payOut(String seller, String id, long amount) throws TessalyException, InterruptedException {
-        return pay.createPayout(seller, id, CURRENCY, amount, Wait.untilFinal(PATIENCE));
+        return pay.createPayout(seller, id, era, CURRENCY, amount, Wait.untilFinal(PATIENCE));
     }
 }
