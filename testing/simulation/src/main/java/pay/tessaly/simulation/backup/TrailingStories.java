@@ -86,7 +86,10 @@ public final class TrailingStories implements Scenario {
         world.anyMachine().kill();
         time.passMs(5000);
         Runnable mend = store.cutOff(_ -> true);
-        client.insist("PUT", PAYOUT, "{\"currency\": \"USD\", \"amount\": 100}", _ -> {});
+        // At a live node, since the payout must be taken before the nodes notice the outage.
+        Machine live =
+                world.machines().stream().filter(Machine::isUp).findFirst().orElseThrow();
+        client.call(live, "PUT", PAYOUT, "{\"currency\": \"USD\", \"amount\": 100}", _ -> {});
         time.passMs(time.between(3000, 30_000));
         switchTo(false, "open");
         sell("/v1/checkouts/second");
