@@ -13,4 +13,4 @@ Reading `GET /v1/era` before the first payment wouldn't have helped a process th
 
 **Fix in 0.6.** The refusal says how long ago the era began, in `Tpay-New-Within-Ms`. The client notes on its steady clock when it first sent each id, and takes the era up only for a younger one. No two clocks are compared, and a slow answer errs towards refusing.
 
-**Test.** `ErasTest.aCallThatOutlastsARestoreKeepsItsEra` and `aNewPaymentIsMadeThoughItsFirstAttemptFails`.
+**Test.** `ErasTest`.
