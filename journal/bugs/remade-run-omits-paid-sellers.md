@@ -19,4 +19,4 @@ That pass waits until payouts are opened, since pending ones are booked last.
 
 **Cost.** A run that is canceled during a recovery reads `canceling` until payouts are opened.
 
-**Tests.** In `RepeatedRunTest`: `andThoseOfARunThatIsCanceledAgain`, `andThoseThatAreBookedOnlyAfterItsCancel` and `andThoseOfSellersWhoseFirstSaleIsSentAgainAfterIt`.
+**Tests.** In `RepeatedRunTest`: `andThoseOfARunThatIsCanceledAgain`, `andThoseThatAreBookedOnlyAfterItsCancel`, `andTheLaterPartOfABalanceWhoseFirstWasPendingInTheBackup` and `andThoseOfSellersWhoseFirstSaleIsSentAgainAfterIt`.

@@ -4,7 +4,7 @@ import { SCENARIOS } from "./scenarios.mjs";
 import { Dice, SETTLE_MS, group, isFinal, isOk, isRefusal, now, request, sleep, until } from "./tools.mjs";
 import { CURRENCIES, PLATFORM, Traffic, accountPath } from "./traffic.mjs";
 import { HEALTHY, faulty } from "./weather.mjs";
-import { Follower, gatewayOperations, listAll, receiveWebhooks, settlementFeed } from "./witnesses.mjs";
+import { Follower, followsWebhook, gatewayOperations, listAll, receiveWebhooks, settlementFeed } from "./witnesses.mjs";
 
 /** @import { Answer, Break, Call, Entry, Event, Evidence, Script, Verb } from "./types.js" */
 
@@ -133,7 +133,9 @@ export class Stage {
     await step("webhooks catch up", () =>
       until("every event is delivered", 65, async () => {
         const delivered = new Set(deliveries.map(({ id }) => id));
-        return eventTail.items.every(({ id, type }) => delivered.has(id) || script.unsentTypes.includes(type));
+        return eventTail.items
+          .filter(followsWebhook)
+          .every(({ id, type }) => delivered.has(id) || script.unsentTypes.includes(type));
       }),
     );
     script.steps.push({ name: "no process ends by itself", problem: rig.deaths.join() || undefined });

@@ -95,7 +95,7 @@ export type Entry = {
 export type Event = {
   id: string;
   type: string;
-  data: Answer & { id: string; checkout?: string; gateway_operation?: string };
+  data: Answer & { id: string; checkout?: string; gateway_operation?: string; record?: { request?: object } };
 };
 
 /** What a reader got by following a cursor. Each time that it heard "no more", it had `count` items. */

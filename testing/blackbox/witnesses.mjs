@@ -140,3 +140,6 @@ export async function gatewayOperations(rig) {
     if (!page[1]) return operations;
   }
 }
+
+/** The audit record of a setting may be from before the webhook was added, or of its adding. @param {import("./types.js").Event} event */
+export const followsWebhook = ({ data }) => !data.record?.request;

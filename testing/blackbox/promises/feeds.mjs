@@ -3,6 +3,7 @@ import { isDeepStrictEqual } from "node:util";
 import { asOldNodesShow } from "../accountants.mjs";
 import { pathOf, tamper } from "../facts.mjs";
 import { group } from "../tools.mjs";
+import { followsWebhook } from "../witnesses.mjs";
 
 /** @import { Entry, Event, Pledge, Tail } from "../types.js" */
 
@@ -68,13 +69,13 @@ export const FEED_PROMISES = [
     name: "Each event reaches the webhook, signed",
     check({ evidence: { eventTail, deliveries, unsentTypes } }, expect) {
       const deliveriesOf = group(deliveries, ({ id }) => id);
-      for (const { id, type } of eventTail.items) {
+      for (const { id, type } of eventTail.items.filter(followsWebhook)) {
         const [own, isDue] = [deliveriesOf(id), !unsentTypes.includes(type)];
         expect(isDue ? own.length > 0 && own.every(({ signed }) => signed) : own.length === 0, id, type, own);
       }
     },
     spoil: ({ evidence }) => ({
-      deliveries: evidence.deliveries.filter(({ id }) => id !== evidence.eventTail.items[0]?.id),
+      deliveries: evidence.deliveries.filter(({ id }) => id !== evidence.eventTail.items.find(followsWebhook)?.id),
     }),
   },
   {

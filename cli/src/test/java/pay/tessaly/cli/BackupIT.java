@@ -96,6 +96,7 @@ class BackupIT {
                             .detail())
                     .contains("tpay promote"));
             assertThat(tpay(1, "recover", url)).contains("tpay promote");
+            assertThat(tpay(0, "recover", "--status", url)).contains("Next: tpay promote");
             assertThat(tpay(0, "promote", url)).contains("makes no new payment");
             assertThat(tpay(1, "recover", "--fail", "s-0/unknown", "--resume", url))
                     .contains("s-0/unknown is no unsent");
@@ -154,6 +155,7 @@ class BackupIT {
 
     private void resumeAndFinish(AdminClient admin, String url, GatewayControl gateway) throws Exception {
         assertThat(tpay(0, "recover", "--resume", url)).contains("Tpay-Era", "tpay open-payouts");
+        assertThat(tpay(0, "recover", "--status", url)).contains("Next: tpay open-payouts --gateways gateway-1 ");
         assertThat(tpay(0, "open-payouts", "--gateways=gateway-1", "--pending=/dev/null", "--old-nodes-destroyed", url))
                 .contains("Payouts are open");
 

@@ -88,10 +88,10 @@ class EventsIT {
                 .lines()
                 .filter(line -> line.startsWith("{"))
                 .toList();
-        assertThat(feed).hasSize(42).doesNotHaveDuplicates();
+        assertThat(feed).hasSize(44).doesNotHaveDuplicates();
         eventually(() -> assertThat(delivered.stream().map(Delivered::body).distinct())
                 .containsExactlyInAnyOrderElementsOf(feed.stream()
-                        .filter(line -> !line.contains("refund.succeeded"))
+                        .filter(line -> !line.contains("refund.succeeded") && !line.contains("audit.recorded"))
                         .map(line -> line.replaceFirst(",\"payment_method\":\"[^\"]*\"", ""))
                         .toList()));
         Mac mac = Mac.getInstance("HmacSHA256");

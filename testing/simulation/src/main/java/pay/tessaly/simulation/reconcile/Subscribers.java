@@ -34,6 +34,7 @@ public final class Subscribers implements Scenario {
     private final Set<String> refused = new HashSet<>();
     private final int refusesOneIn;
     private final boolean foundedByOldRelease;
+    private final boolean getsAuditRecords;
     private boolean refusing = true;
     private boolean reading;
 
@@ -41,6 +42,7 @@ public final class Subscribers implements Scenario {
     public Subscribers(World world) {
         this.world = world;
         foundedByOldRelease = world.build() == FeatureLevel.V0_2;
+        getsAuditRecords = world.build().atLeast(FeatureLevel.V0_7);
         refusesOneIn = world.time().any(List.of(2, 10, Integer.MAX_VALUE));
         world.receiveWebhooks(this::receive);
         Reply added = world.client()
@@ -54,6 +56,10 @@ public final class Subscribers implements Scenario {
         long sentMs = Long.parseLong(requireNonNull(request.headers().get("webhook-timestamp"))) * 1000;
         Violation.unless(new WebhookSecret(SECRET).hasSigned(request, sentMs), "a webhook's signature is wrong");
         String id = requireNonNull(request.headers().get("webhook-id"));
+        if (!isDue(JSON.readTree(request.body()))) {
+            respond.accept(new Response(204, Headers.NONE, new byte[0]));
+            return;
+        }
         if (refusing && id.hashCode() % refusesOneIn == 0) {
             refused.add(id);
             respond.accept(new Response(400, Headers.NONE, new byte[0]));
@@ -91,6 +97,7 @@ public final class Subscribers implements Scenario {
         Violation.unless(
                 followed.stream().map(event -> event.path("id")).distinct().count() == followed.size(),
                 "the feed repeats an event");
+        followed.removeIf(event -> !isDue(event));
         Set<JsonNode> outcomes =
                 followed.stream().map(event -> event.path("data")).collect(Collectors.toSet());
         trade.endings()
@@ -117,6 +124,12 @@ public final class Subscribers implements Scenario {
                 expected.stream().filter(event -> !received.contains(event)).findFirst(),
                 received.stream().filter(event -> !expected.contains(event)).findFirst());
         world.time().count("events", followed.size());
+    }
+
+    /** The audit record of a setting may be older than the webhook, and one that an earlier release added gets no such records. */
+    private boolean isDue(JsonNode event) {
+        JsonNode record = event.at("/data/record");
+        return record.isMissingNode() || (!record.has("request") && getsAuditRecords);
     }
 
     private static JsonNode withoutToken(JsonNode event) {

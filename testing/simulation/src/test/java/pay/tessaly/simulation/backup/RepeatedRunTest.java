@@ -167,6 +167,32 @@ class RepeatedRunTest {
     }
 
     @Test
+    void andTheLaterPartOfABalanceWhoseFirstWasPendingInTheBackup() {
+        Shop two = Shop.withTwoGateways();
+        for (int gateway = 1; gateway <= 2; gateway++) {
+            two.call("PUT", "/v1/checkouts/c" + gateway + "?wait=9", """
+                    {"shopper": "u", "currency": "USD", "legs": [{"seller": "a", "amount": 1000}],
+                     "payment_methods": [{"gateway": "gateway-%d", "token": "tok"}]}""".formatted(gateway));
+        }
+        two.world.gateways().forEach(each -> each.setWeather(Weather.parse(Promotion.SLOW_BANK)));
+        two.call("PUT", "/v1/payout-runs/monday", "{\"currency\": \"USD\"}");
+        two.world.time().passMs(5000);
+        two.backUp();
+        two.world.gateways().forEach(each -> each.setWeather(Weather.INSTANT));
+        two.world.time().passMs(250_000);
+        two.restoreAndPromote();
+        two.call("POST", "/v1/payout-runs/monday/cancel", "");
+        two.steps.nameKnownGateways();
+        two.steps.resume("{}");
+        two.world.time().passMs(10_000);
+
+        JsonNode summary = two.world.client().get("/v1/payout-runs/monday");
+        assertThat(summary.has("finished_at")).isTrue();
+        assertThat(summary.at("/paid/amount").asLong()).isEqualTo(2000);
+        assertThat(two.payable("a")).isZero();
+    }
+
+    @Test
     void aDeclinedPayoutOfItsFirstMakingIsNotReservedBeyondTheBalance() {
         shop.sell("first", "a");
         shop.backUp();
