@@ -11,4 +11,4 @@ plant leg-and-whole legs checkout/Orchestrator 'action == CheckoutCommand.Action
 plant refund-as-ordered legs checkout/Refund 'checkout.sold(leg)' 'order.legs().get(leg)'
 plant leg-booked-twice legs reconcile/Booked 'legs == null || !legs.state(leg).hasEnded()' true
 plant expiry-drops-capture expiring-legs checkout/PerLeg 'if (state(leg) == State.WAITING)' 'if (state(leg).isUndecided())'
-plant posted-sale-unlisted legs statement/LedgerMark 'number <= postedUpTo.getOrDefault(stream, 0L)' false
+plant posted-sale-unlisted legs ledger/LedgerMark 'number <= postedUpTo.getOrDefault(stream, 0L)' false

@@ -24,7 +24,7 @@ import pay.tessaly.money.checkout.PerLeg;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.journal.Trail;
-import pay.tessaly.money.statement.LedgerMark;
+import pay.tessaly.money.ledger.LedgerMark;
 import pay.tessaly.money.statement.LedgerQuery;
 import pay.tessaly.money.statement.SaleSearch;
 import pay.tessaly.money.statement.Span;

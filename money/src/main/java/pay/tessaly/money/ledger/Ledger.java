@@ -41,7 +41,6 @@ import pay.tessaly.money.saga.Sagas;
 import pay.tessaly.money.saga.SpoiledKeys;
 import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
-import pay.tessaly.money.statement.LedgerMark;
 
 /** One ledger shard: the journal, balances and payouts of a range of sellers. It sums to zero on its own. */
 public final class Ledger implements SagaStateMachine, Part, Payer {

@@ -14,6 +14,7 @@ import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.journal.QuarterHours;
 import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.ledger.Ledger;
+import pay.tessaly.money.ledger.LedgerMark;
 import pay.tessaly.money.pending.Funds;
 import pay.tessaly.money.pending.Positions;
 import pay.tessaly.money.saga.Reply;

@@ -1,4 +1,4 @@
-package pay.tessaly.money.statement;
+package pay.tessaly.money.ledger;
 
 import java.util.Map;
 import java.util.TreeMap;
