@@ -10,9 +10,6 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Path;
-import java.security.KeyStore;
-import javax.net.ssl.KeyManagerFactory;
-import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -67,12 +64,8 @@ class DialerTest {
     @ParameterizedTest
     @ValueSource(longs = {1500, 3500})
     void reachesAServerWhoseHandshakesAreSlow(long delayMs, @TempDir Path folder) throws Exception {
-        KeyStore store = SelfSigned.make(folder.resolve("keys.p12"), "EC", "+0S");
-        var keys = KeyManagerFactory.getInstance("PKIX");
-        keys.init(store, "secret".toCharArray());
-        var trust = TrustManagerFactory.getInstance("PKIX");
-        trust.init(store);
-        try (var fixture = new Fixture(Fixture.STANDARD, Tls.forServer(SslContextBuilder.forServer(keys)));
+        var tlsEnds = SelfSigned.ends(folder);
+        try (var fixture = new Fixture(Fixture.STANDARD, Tls.forServer(SslContextBuilder.forServer(tlsEnds.keys())));
                 var proxy = new ServerSocket(0, 100, InetAddress.getLoopbackAddress())) {
             serve(proxy, near -> {
                 Thread.sleep(delayMs);
@@ -84,7 +77,7 @@ class DialerTest {
             var client = new HttpClient(
                     fixture.clientLoop,
                     URI.create("https://127.0.0.1:" + proxy.getLocalPort()),
-                    Tls.forClient(SslContextBuilder.forClient().trustManager(trust), Protocol.NEGOTIATED),
+                    Tls.forClient(SslContextBuilder.forClient().trustManager(tlsEnds.trust()), Protocol.NEGOTIATED),
                     Protocol.NEGOTIATED);
 
             assertThat(getsThrough(fixture, client)).isTrue();

@@ -16,11 +16,8 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
-import java.security.KeyStore;
 import java.time.Duration;
-import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -214,17 +211,13 @@ class HttpServerTest {
 
     @Test
     void negotiatesBothVersionsOverTls(@TempDir Path folder) throws Exception {
-        KeyStore store = SelfSigned.make(folder.resolve("keys.p12"), "EC", "+0S");
-        var keys = KeyManagerFactory.getInstance("PKIX");
-        keys.init(store, "secret".toCharArray());
-        var trust = TrustManagerFactory.getInstance("PKIX");
-        trust.init(store);
+        var tlsEnds = SelfSigned.ends(folder);
         var jdkTls = SSLContext.getInstance("TLS");
-        jdkTls.init(null, trust.getTrustManagers(), null);
-        try (var fixture = new Fixture(Fixture.STANDARD, Tls.forServer(SslContextBuilder.forServer(keys)))) {
+        jdkTls.init(null, tlsEnds.trust().getTrustManagers(), null);
+        try (var fixture = new Fixture(Fixture.STANDARD, Tls.forServer(SslContextBuilder.forServer(tlsEnds.keys())))) {
             URI base = URI.create("https://127.0.0.1:" + fixture.server.port());
             for (Protocol protocol : Protocol.values()) {
-                var tls = Tls.forClient(SslContextBuilder.forClient().trustManager(trust), protocol);
+                var tls = Tls.forClient(SslContextBuilder.forClient().trustManager(tlsEnds.trust()), protocol);
                 var client = new HttpClient(fixture.clientLoop, base, tls, protocol);
                 checkWithJdkClient(jdkTls, base, protocol == Protocol.HTTP_1_1 ? Version.HTTP_1_1 : Version.HTTP_2);
                 assertThat(fixture.post(client, "/large", new byte[9]).body()).hasSize(3 << 20);

@@ -10,10 +10,7 @@ import java.net.Proxy;
 import java.net.ProxySelector;
 import java.net.URI;
 import java.nio.file.Path;
-import java.security.KeyStore;
 import java.util.Map;
-import javax.net.ssl.KeyManagerFactory;
-import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -52,15 +49,11 @@ class ProxiesTest {
 
     @Test
     void tlsRunsInsideTheTunnel(@TempDir Path folder) throws Exception {
-        KeyStore store = SelfSigned.make(folder.resolve("keys.p12"), "EC", "+0S");
-        var keys = KeyManagerFactory.getInstance("PKIX");
-        keys.init(store, "secret".toCharArray());
-        var trust = TrustManagerFactory.getInstance("PKIX");
-        trust.init(store);
-        try (var fixture = new Fixture(Fixture.STANDARD, Tls.forServer(SslContextBuilder.forServer(keys)));
+        var tlsEnds = SelfSigned.ends(folder);
+        try (var fixture = new Fixture(Fixture.STANDARD, Tls.forServer(SslContextBuilder.forServer(tlsEnds.keys())));
                 var proxy = new Middlebox(fixture.server.port(), 200)) {
             ProxySelector.setDefault(ProxySelector.of(InetSocketAddress.createUnresolved("localhost", proxy.port())));
-            var tls = Tls.forClient(SslContextBuilder.forClient().trustManager(trust), Protocol.NEGOTIATED);
+            var tls = Tls.forClient(SslContextBuilder.forClient().trustManager(tlsEnds.trust()), Protocol.NEGOTIATED);
             var named = new HttpClient(fixture.clientLoop, URI.create("https://127.0.0.1:1"), tls, Protocol.NEGOTIATED);
             var other = new HttpClient(fixture.clientLoop, URI.create("https://other.test"), tls, Protocol.NEGOTIATED);
 
