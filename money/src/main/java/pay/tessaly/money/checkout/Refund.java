@@ -51,6 +51,7 @@ public final class Refund extends OneStepSaga {
     private static final int LOST_PARTS = TERMS + 6;
     private static final int LOST_PARTS_WITHOUT_CALL = TERMS + 7;
     private static final int LOST_TOTAL = LOST_PARTS_WITHOUT_CALL + 1;
+    private static final int REFUSED_SHARES = LOST_TOTAL + 1;
 
     private final String key;
     private final String seller;
@@ -71,6 +72,9 @@ public final class Refund extends OneStepSaga {
     private boolean isNoteLost;
 
     private RefundTerms.Parts lostParts = RefundTerms.Parts.NONE;
+
+    /** Null unless it failed at once. Since V0_7. */
+    private @Nullable RefusedShares refused;
 
     private Refund(String key, String seller, String currency, String capture, long createdAtMs, RefundShares shares) {
         super(createdAtMs);
@@ -139,6 +143,9 @@ public final class Refund extends OneStepSaga {
             refund.phase = isSold || checkout.phase() == Checkout.Phase.COMPLETED
                     ? Phase.EXCEEDS_CAPTURED
                     : Phase.CHECKOUT_NOT_COMPLETED;
+            if (known == null && context.level().atLeast(FeatureLevel.V0_7)) {
+                refund.refused = RefusedShares.of(sold.split(), amount, asked);
+            }
             return refund;
         }
         refund.shares = shares;
@@ -287,6 +294,14 @@ public final class Refund extends OneStepSaga {
         return lostParts;
     }
 
+    /** Whether a request for this amount and allocation means the same as the one that made it. */
+    boolean followsFrom(long amount, Allocation asked) {
+        RefundShares meant = refused == null
+                ? shares
+                : new RefundShares(refused.meant(), Funding.NONE, shares.platformShare(), refused.usual());
+        return meant.followFrom(amount, asked);
+    }
+
     boolean agreesWith(RefundNote retry) {
         return isNoteLost || note.agreesWith(retry);
     }
@@ -309,6 +324,7 @@ public final class Refund extends OneStepSaga {
                 .number(LOST_PARTS, lostParts.begun())
                 .number(LOST_PARTS_WITHOUT_CALL, lostParts.withoutCall())
                 .number(LOST_TOTAL, lostParts.total())
+                .nested(REFUSED_SHARES, refused)
                 .end();
         split().write(out.text(seller).text(currency).text(capture).number(createdAtMs));
         note.write(out);
@@ -316,7 +332,7 @@ public final class Refund extends OneStepSaga {
     }
 
     public static Refund read(String key, Decoder in) {
-        TaggedFields fields = TaggedFields.readIfAny(in, LOST_TOTAL);
+        TaggedFields fields = TaggedFields.readIfAny(in, REFUSED_SHARES);
         Refund refund = new Refund(
                 key,
                 in.text(),
@@ -334,6 +350,7 @@ public final class Refund extends OneStepSaga {
         refund.isNoteLost = fields.flag(NOTE_LOST);
         refund.lostParts = new RefundTerms.Parts(
                 fields.number(LOST_PARTS), fields.number(LOST_PARTS_WITHOUT_CALL), fields.number(LOST_TOTAL));
+        refund.refused = fields.nested(REFUSED_SHARES, RefusedShares::read);
         refund.note = RefundNote.read(in);
         refund.finishedAtMs = FinishTime.read(in);
         refund.phase = in.choice(Phase.ALL);

@@ -37,7 +37,7 @@ record Refunds(
         Refund known = sagas.find(key);
         if (known != null) {
             boolean isSame = Party.isCalled(known.seller(), asked.seller())
-                    && known.shares().followFrom(asked.amount(), asked.allocation())
+                    && known.followsFrom(asked.amount(), asked.allocation())
                     && known.agreesWith(asked.note());
             return isSame ? known : Verdict.ID_REUSED;
         }

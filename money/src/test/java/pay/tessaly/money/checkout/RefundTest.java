@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.GatewayCall;
@@ -52,6 +53,32 @@ class RefundTest {
         assertThat(ask("r", 2)).isEqualTo(Verdict.ID_REUSED);
         assertThat(shop.apply(new CheckoutCommand.AskRefund("c", "q", "other", 1)))
                 .isEqualTo(Verdict.SELLER_NOT_IN_CHECKOUT);
+    }
+
+    /** The leg's fee is a tenth and its tax a twentieth. A field that is left out is -1. */
+    @ParameterizedTest
+    @CsvSource({
+        "0,-1,-1,-1,false", "-1,-1,0,-1,false", "-1,0,-1,-1,false", "0,-1,-1,0,false", "0,-1,0,0,false",
+        "0,-1,0,-1,true", "-1,-1,-1,-1,true", "-1,-1,100,50,true", "100,-1,-1,-1,true", "0,50,0,-1,true"
+    })
+    void aRepeatIsJudgedAlikeWhetherTheRefundFailedAtOnceOrNot(
+            long fee, long tax, long feeAgain, long taxAgain, boolean isSame) {
+        shop.upgrade(FeatureLevel.V0_7);
+        shop.apply(new CheckoutCommand.Submit("c", Shop.order(false, new Split(1000, 100, 50))));
+        var first = new Allocation(fee, tax, 0);
+        assertThat(((Refund) askForAll("early", first)).phase()).isEqualTo(Refund.Phase.CHECKOUT_NOT_COMPLETED);
+        shop.finish();
+        assertThat(((Refund) askForAll("made", first)).phase()).isEqualTo(Refund.Phase.PENDING);
+        assertThat(((Refund) askForAll("late", first)).phase()).isEqualTo(Refund.Phase.EXCEEDS_CAPTURED);
+        shop.finish();
+
+        assertThat(List.of("early", "made", "late"))
+                .allSatisfy(id -> assertThat(askForAll(id, new Allocation(feeAgain, taxAgain, 0)))
+                        .matches(reply -> isSame ? reply instanceof Refund : reply == Verdict.ID_REUSED));
+    }
+
+    private Reply askForAll(String id, Allocation asked) {
+        return shop.apply(new CheckoutCommand.AskRefund("c", id, "s0", 1000, asked, RefundNote.NONE));
     }
 
     static LongStream seeds() {
