@@ -16,7 +16,7 @@ A callback for a hold that the checkout doesn't use was dropped once the watch h
 We first argued that this has no fix: any rule stops searching at some time, and one that never stops must keep every such checkout in memory. Both halves were wrong in practice. Holds lapse, so the search need only go on for about as long. And parked holds had
 already shown how to wait for days with no memory.
 
-So the first watch is followed by `LaterSearches`, a part of the shard's state. Each pause is as long as all the time before it: 30 minutes, 1 hour, and so on to 10.7 days, which is ten searches. A hold that comes at time T is voided by about 2T.
+So the first watch is followed by `LaterSearches`, a part of the shard's state. Each pause is as long as all the time before it: 30 minutes, 1 hour, and so on. A hold that comes at time T is voided by about 2T.
 Between two searches a checkout is one record in the history, with an entry in a `DeadlineIndex`. The record stays until its search is answered, so a crash repeats a search and never skips one, and a split's child gets it with the other records.
 
 | Considered | Verdict |
@@ -28,8 +28,16 @@ Between two searches a checkout is one record in the history, with an entry in a
 
 A shard that changed hands every two minutes never made the search that is due after three. The checkout's own time now brings that search forward. At a gateway that [closes keys](../closed-keys.md), closing the authorization's keys ends the watch at once.
 
-**What is left.** A hold that a gateway makes over ten days late. It is never captured, and lapses.
+**A hold after ten days.** The searches first stopped at 10.7 days, since holds lapse in a week. That confused how long a hold lasts with how late it can be made, and some holds last a month. From level 0.7 the pauses go on doubling, so twenty searches cover thirty years.
+Searches without an end meet gateways that have been retired, and one that nobody answers keeps its place among the 1,000 that are due. A dead gateway could so take every place. A search at a retired gateway now gives its place up after an hour, and a closed account isn't searched.
 
-**Cost.** For each authorization that may have run twice: its id in the shard's state during the first watch, and then ten searches, eleven small records, and one commit for each. At most 1,000 are due in memory at once.
+| Considered | Verdict |
+| --- | --- |
+| A search every day, for ever | Each hold would be voided within a day, but the load would grow with the cluster's age, without limit |
+| Stop at 30 days | It only moves the guess. Ten more searches cost little beside the first ten |
 
-**Test.** `SpareHoldsTest` and `LaterSearchesTest`. The suite `late-holds` has holds that come after 20 and 40 minutes, with a split and a crash of every node, and three planted bugs. The refund's later keys have no test of their own.
+**What no rule can give.** A hold that comes weeks late, with its callback lost, can lapse by itself before the next search. It is never captured. Only closing the key rules it out.
+
+**Cost.** For each authorization that may have run twice: its id in the shard's state during the first watch, and then ten searches in eleven days and five more in the first year, each with a small record and a commit. At most 1,000 are due in memory at once.
+
+**Test.** `SpareHoldsTest` and `LaterSearchesTest`. The suite `late-holds` has holds that come after 20 and 40 minutes, with a split and a crash of every node, and three planted bugs. `SpareHoldsTest` also has the refund's later keys, and `SearchesAtRetiredGatewayTest` the retired gateway. No simulation runs for ten days, so only `LaterSearchesTest` covers the searches after that.

@@ -52,6 +52,10 @@ final class HoldWatch {
      */
     boolean visit(Checkout checkout, boolean isLater, long nowMs) {
         dueMs = nowMs + MIN_PAUSE_MS;
+        if (isLater && isGone(nowMs)) {
+            state = State.OVER;
+            return false;
+        }
         if (!search.isAbandonedBy(checkout)) {
             if (checkout.steps().authorization().isOpen()) {
                 // The checkout may yet adopt any hold.
@@ -72,6 +76,16 @@ final class HoldWatch {
             watchClosely(checkout, nowMs);
         }
         return true;
+    }
+
+    /**
+     * A gateway that is out of use may never answer again. Its searches would then take every place of {@link LaterSearches#MAX_DUE},
+     * and spare holds at the other gateways would stay on their cards.
+     */
+    private boolean isGone(long nowMs) {
+        GatewayRoster roster = dispatcher.gateways().roster();
+        int place = search.scheduler.place();
+        return roster.isClosed(place) || (roster.isRetired(place) && nowMs - sinceMs >= LONGEST_WATCH_MS);
     }
 
     private void watchClosely(Checkout checkout, long askedMs) {

@@ -26,8 +26,8 @@ import pay.tessaly.money.saga.Verdict;
 
 /**
  * When a checkout that may have a spare hold is searched for again, after its {@link Orchestrator#watchedHolds first watch}. A
- * broken gateway can make that hold at any time, and tell nobody. So each pause is as long as all the time before it, until a
- * hold would have lapsed.
+ * broken gateway can make that hold at any time, and tell nobody. So each pause is as long as all the time before it, and only
+ * closed keys end the searches. Twenty of them cover thirty years.
  *
  * <p>Between two searches a checkout is only in the history. Its latest record says when it is due, and stays until the
  * search has been answered. So a child that copies the records misses none, and a split hands nothing else over.
@@ -35,8 +35,8 @@ import pay.tessaly.money.saga.Verdict;
 public final class LaterSearches implements Part, Splitting {
     public static final long FIRST_PAUSE_MS = 15 * 60_000L;
 
-    /** The first search after this is the last. Holds last for about a week. */
-    public static final long LAPSE_MS = 7 * 24 * 3_600_000L;
+    /** Before V0_7, the first search after this is the last. */
+    private static final long LAPSE_MS = 7 * 24 * 3_600_000L;
 
     /** Bounds the memory while the gateway doesn't answer. */
     public static final int MAX_DUE = 1000;
@@ -73,6 +73,7 @@ public final class LaterSearches implements Part, Splitting {
     private final Ownership ownership;
     private final DeadlineIndex index;
     private final Map<String, Search> due = new LinkedHashMap<>();
+    private long lastAgeMs = LAPSE_MS;
 
     public LaterSearches(ShardHistory history, Ownership ownership) {
         this.history = history;
@@ -116,6 +117,11 @@ public final class LaterSearches implements Part, Splitting {
     }
 
     @Override
+    public void upgrade(FeatureLevel level) {
+        lastAgeMs = level.atLeast(FeatureLevel.V0_7) ? Long.MAX_VALUE : LAPSE_MS;
+    }
+
+    @Override
     public Reply apply(Decoder command, long nowMs, Effects effects) {
         int kind = command.count();
         switch (kind) {
@@ -152,7 +158,7 @@ public final class LaterSearches implements Part, Splitting {
         long ageMs = Math.max(FIRST_PAUSE_MS, nowMs - sinceMs);
         save(
                 checkout + KEY_MARK,
-                new Search(sinceMs, conclusive || ageMs >= LAPSE_MS ? ENDED : nowMs + ageMs, released));
+                new Search(sinceMs, conclusive || ageMs >= lastAgeMs ? ENDED : nowMs + ageMs, released));
     }
 
     private void save(String key, Search search) {

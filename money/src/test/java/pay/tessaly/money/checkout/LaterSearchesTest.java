@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.ledger.Desk;
 import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.saga.Effects;
@@ -18,6 +19,8 @@ class LaterSearchesTest {
     private final Desk history = new Desk();
     private LaterSearches searches = new LaterSearches(history, new Ownership());
 
+    private FeatureLevel level = FeatureLevel.V0_6;
+
     /** Each command is followed by a restart. */
     private void apply(Encodable command, long minute) {
         Decoder in = new Decoder(command.toBytes());
@@ -25,6 +28,7 @@ class LaterSearchesTest {
         searches.apply(in, minute * MINUTE_MS, Effects.NONE);
         Decoder image = new Decoder(searches.toBytes());
         searches = new LaterSearches(history, new Ownership());
+        searches.upgrade(level);
         searches.load(image);
     }
 
@@ -44,10 +48,19 @@ class LaterSearchesTest {
     }
 
     @Test
-    void thePausesDoubleUntilAWeekHasPassed() {
+    void anOlderLevelStopsOnceAWeekHasPassed() {
         apply(LaterSearches.searched("c", List.of(), false), 15);
 
         assertThat(searchesAfter(15)).containsExactly(30L, 60L, 120L, 240L, 480L, 960L, 1920L, 3840L, 7680L, 15_360L);
+    }
+
+    @Test
+    void thePausesGoOnDoublingForAHoldThatComesWeeksLate() {
+        level = FeatureLevel.V0_7;
+        apply(LaterSearches.searched("c", List.of(), false), 15);
+
+        assertThat(searchesAfter(15)).hasSize(11).endsWith(7680L, 15_360L, 30_720L);
+        assertThat(searches.hasMoreToWake(61_440 * MINUTE_MS)).isTrue();
     }
 
     @Test

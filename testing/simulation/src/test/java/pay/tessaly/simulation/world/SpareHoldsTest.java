@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.world;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static pay.tessaly.gatewaysimulator.model.OperationType.AUTHORIZATION;
 import static pay.tessaly.gatewaysimulator.model.OperationType.CAPTURE;
@@ -11,6 +12,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.http.Request;
 
 /** No card keeps a hold that its checkout doesn't use. */
 class SpareHoldsTest extends DoubtWorld {
@@ -44,6 +47,52 @@ class SpareHoldsTest extends DoubtWorld {
         time.passMs(200_000);
 
         assertThat(spareHolds()).isZero();
+    }
+
+    @Test
+    void theRefundOfASpareHoldsCaptureGetsNewKeysUntilOneSucceeds() {
+        doubleHolds(1);
+        captureTheSpareHold();
+        answer(request -> request.target().equals("/v1/refunds"), STORED_ERROR);
+        time.passMs(1_200_000);
+        assertThat(refundKeys()).isGreaterThan(20);
+        long keys = refundKeys();
+        time.passMs(300_000);
+        assertThat(refundKeys() - keys).isBetween(1L, 5L);
+
+        heal();
+        time.passMs(600_000);
+
+        assertThat(made(OperationType.REFUND))
+                .extracting(OperationRecord::parent)
+                .containsExactly(made(CAPTURE).getLast().id());
+    }
+
+    /** As an early capture does, if its leader is lost before the hold is committed. */
+    private void captureTheSpareHold() {
+        String own = made(CAPTURE).getLast().parent();
+        String spare = made(AUTHORIZATION).stream()
+                .skip(1)
+                .map(OperationRecord::id)
+                .filter(id -> !id.equals(own))
+                .findFirst()
+                .orElseThrow();
+        Request sent = requests.stream()
+                .filter(each -> each.target().equals("/v1/captures"))
+                .findFirst()
+                .orElseThrow();
+        byte[] body = new String(sent.body(), UTF_8).replace(own, spare).getBytes(UTF_8);
+        world.gateway().repeat(new Request("POST", sent.target(), sent.headers(), body), "early");
+        time.passMs(1000);
+        assertThat(made(CAPTURE).getLast().parent()).isEqualTo(spare);
+    }
+
+    private long refundKeys() {
+        return requests.stream()
+                .filter(each -> each.target().equals("/v1/refunds"))
+                .map(each -> each.headers().get("idempotency-key"))
+                .distinct()
+                .count();
     }
 
     @Test
