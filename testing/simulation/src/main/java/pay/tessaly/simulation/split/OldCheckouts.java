@@ -3,6 +3,7 @@ package pay.tessaly.simulation.split;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import pay.tessaly.backoffice.events.EventTypes;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Message;
 import pay.tessaly.simulation.check.TrueOwners;
@@ -115,6 +116,8 @@ public final class OldCheckouts implements Scenario {
         for (boolean more = true; more; ) {
             JsonNode page = client.get("/v1/events?limit=2&after=" + cursor);
             page.path("events")
+                    .valueStream()
+                    .filter(event -> !event.path("type").asString().equals(EventTypes.AUDITED))
                     .forEach(event ->
                             seen.add(event.path("data").path("checkout").asString("")
                                     + '/'
