@@ -28,6 +28,7 @@ import pay.tessaly.engine.gateway.ProfileInForce;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.gateway.TermsInForce;
+import pay.tessaly.engine.legacy.RecordedIdentity;
 import pay.tessaly.engine.metrics.NodeMeters;
 import pay.tessaly.engine.recovery.Standby;
 
@@ -57,7 +58,7 @@ final class NodeGateways {
         budgets = new Budgets(first.loop(), first.view(), node.scatterGather(), self, this::declaredAt);
         node.scatterGather().offer(budgets);
         watch = config.node().clusterSettings() instanceof GatewaySettings settings
-                ? new GatewayWatch(settings, first, self, links, () -> on(first))
+                ? new GatewayWatch(settings, first, self, links, () -> on(first), RecordedIdentity::compare)
                 : null;
         first.loop().execute(() -> ProfileInForce.share(first, self, flags.profile()));
     }

@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.engine.gateway.BindingCheck;
 import pay.tessaly.engine.gateway.GatewayAccounts;
 import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayLinks;
@@ -106,7 +107,7 @@ final class SwapGuard {
         };
     }
 
-    private static void goOnIfItFits(RecordedIdentity.Verdict verdict, Runnable then) {
+    private static void goOnIfItFits(BindingCheck.Verdict verdict, Runnable then) {
         if (!verdict.isKnown()) {
             throw Problem.unavailable("nothing shows yet that this url and key lead to the gateway's account");
         }

@@ -14,6 +14,7 @@ import pay.tessaly.cli.remote.Table;
 import pay.tessaly.cluster.health.HealthReport;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.SilentZones;
+import pay.tessaly.engine.gateway.GatewayWatch;
 import tools.jackson.databind.JsonNode;
 
 /** The answer to {@code GET /v1/cluster}, as an operator wants to see it. */
@@ -60,7 +61,10 @@ public record ClusterReport(JsonNode json) {
     boolean failsGraveCheck() {
         return nodes().flatMap(node -> node.path("failing_checks").valueStream())
                 .anyMatch(check -> List.of(
-                                HealthReport.NAME_CHECK, HealthReport.ROLLBACK_CHECK, HealthReport.COMPARISON_CHECK)
+                                HealthReport.NAME_CHECK,
+                                HealthReport.ROLLBACK_CHECK,
+                                HealthReport.COMPARISON_CHECK,
+                                GatewayWatch.CHECK)
                         .contains(check.path("check").asString()));
     }
 

@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpServer;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.PrintStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -15,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.client.Connection;
 import pay.tessaly.client.Retries;
+import tools.jackson.databind.json.JsonMapper;
 
 class ClusterReportTest {
     private static final String STATUS = """
@@ -41,6 +44,19 @@ class ClusterReportTest {
         assertThat(ClusterReport.fetch(remote(node(false))).nodes())
                 .filteredOn(node -> node.path("alive").asBoolean())
                 .hasSize(1);
+    }
+
+    @Test
+    void anUpgradeThatWaitsForAnAdapterIsShownAndIsGrave() {
+        var report = new ClusterReport(JsonMapper.shared().readTree("""
+                {"cluster": "c", "feature_level": "0.6", "upgrade_awaits_gateways": ["b"], "shards": [], "nodes": [
+                 {"name": "n1", "failing_checks": [{"check": "gateway", "detail": "it serves no profile"}]}]}"""));
+        var printed = new ByteArrayOutputStream();
+
+        report.print(new PrintStream(printed, true, UTF_8), "");
+
+        assertThat(printed.toString(UTF_8)).contains("stays at the feature level of 0.6 until the gateway b has");
+        assertThat(report.failsGraveCheck()).isTrue();
     }
 
     private static Remote remote(URI... nodes) {

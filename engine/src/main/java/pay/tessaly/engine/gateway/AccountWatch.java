@@ -5,7 +5,6 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Reactor;
-import pay.tessaly.engine.legacy.RecordedIdentity;
 
 /**
  * One node's reading of one gateway's profile. It binds the gateway to the account that it states first, and from then on lets calls
@@ -29,6 +28,7 @@ final class AccountWatch {
     private final GatewayLinks links;
     private final HttpGateway.Endpoint endpoint;
     private final boolean mayStartEmpty;
+    private final BindingCheck check;
     private final Predicate<GatewayEntry> mayBind;
     private final Runnable changed;
 
@@ -58,6 +58,7 @@ final class AccountWatch {
             GatewayLinks links,
             GatewayEntry entry,
             boolean mayStartEmpty,
+            BindingCheck check,
             Predicate<GatewayEntry> mayBind,
             Runnable changed) {
         this.reactor = reactor;
@@ -65,6 +66,7 @@ final class AccountWatch {
         this.links = links;
         this.entry = entry;
         this.mayStartEmpty = mayStartEmpty;
+        this.check = check;
         this.mayBind = mayBind;
         this.changed = changed;
         endpoint = links.to(entry.place(), reactor);
@@ -219,7 +221,7 @@ final class AccountWatch {
         } else if (mayBind.test(entry) && !isComparing) {
             isComparing = true;
             GatewayEntry compared = entry;
-            RecordedIdentity.compare(reactor, links, compared, own.account(), verdict -> {
+            check.compare(reactor, links, compared, own.account(), verdict -> {
                 isComparing = false;
                 if (own.equals(stated) && compared.isReachedLike(entry)) {
                     conclude(verdict, own, placement);
@@ -228,7 +230,7 @@ final class AccountWatch {
         }
     }
 
-    private void conclude(RecordedIdentity.Verdict verdict, StatedProfile own, Placement placement) {
+    private void conclude(BindingCheck.Verdict verdict, StatedProfile own, Placement placement) {
         if (verdict.fits()) {
             fault = "";
             save(own, placement);

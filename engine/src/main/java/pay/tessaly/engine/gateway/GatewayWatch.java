@@ -28,7 +28,10 @@ import pay.tessaly.http.Response;
  */
 public final class GatewayWatch {
     private static final Logger LOG = LoggerFactory.getLogger(GatewayWatch.class);
-    private static final String CHECK = "gateway";
+
+    /** The health check. It fails only if no gateway that is in use can be called. */
+    public static final String CHECK = "gateway";
+
     private static final long TICK_MS = 1000;
     private static final long FOUNDING_POLL_MS = 20;
 
@@ -46,6 +49,7 @@ public final class GatewayWatch {
     private final String self;
     private final GatewayLinks links;
     private final Supplier<Gateways> gateways;
+    private final BindingCheck check;
     private final List<AccountWatch> accounts = new CopyOnWriteArrayList<>();
     private final Map<Integer, String> logged = new HashMap<>();
     private volatile boolean ticked;
@@ -56,18 +60,20 @@ public final class GatewayWatch {
             Reactor reactor,
             String self,
             GatewayLinks links,
-            Supplier<Gateways> gateways) {
+            Supplier<Gateways> gateways,
+            BindingCheck check) {
         this.clusterSettings = clusterSettings;
         this.reactor = reactor;
         this.self = self;
         this.links = links;
         this.gateways = gateways;
+        this.check = check;
     }
 
     private void follow(GatewayEntry entry) {
         if (entry.place() == accounts.size()) {
             var account = new AccountWatch(
-                    reactor, self, links, entry, clusterSettings.mayStartEmpty(), this::mayBind, this::report);
+                    reactor, self, links, entry, clusterSettings.mayStartEmpty(), check, this::mayBind, this::report);
             if (wasAddedMeanwhile(entry.place())) {
                 account.open();
             }

@@ -5,8 +5,8 @@ import static java.util.Objects.requireNonNull;
 import java.util.ArrayList;
 import java.util.List;
 import pay.tessaly.engine.gateway.GatewayRoster;
-import pay.tessaly.engine.legacy.BookedHolds;
 import pay.tessaly.engine.query.Query;
+import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.ledger.Ledger;
@@ -17,7 +17,7 @@ import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.SagaStateMachine;
 
 /** Answers {@link Query.OpenAt} for one shard. */
-record SagasAtGateway(SagaStateMachine sagas, GatewayRoster roster, int place) {
+public record SagasAtGateway(SagaStateMachine sagas, GatewayRoster roster, int place) {
     Reply onPage(long page) {
         List<String> found = new ArrayList<>();
         if (page == DeadlineIndex.NO_PAGE) {
@@ -40,15 +40,21 @@ record SagasAtGateway(SagaStateMachine sagas, GatewayRoster roster, int place) {
         return Reply.of(out -> out.text(found.isEmpty() ? "" : found.getFirst()).number(next));
     }
 
-    /** {@link BookedHolds} needs one whose hold is known, so the next of those takes the first one's place. */
+    /** Binding an older cluster's account needs one whose hold is known, so the next of those takes the first one's place. */
     private void consider(Saga saga, List<String> found) {
         if (found.size() < 2
                 && isHere(saga)
                 && (found.isEmpty()
                         || (saga instanceof Checkout checkout
-                                && !BookedHolds.holdOf(checkout).isEmpty()))) {
+                                && !holdOf(checkout).isEmpty()))) {
             found.addFirst(saga.key());
         }
+    }
+
+    /** The gateway's id of its authorization, or empty if that isn't known. */
+    public static String holdOf(Checkout checkout) {
+        Challenge challenge = checkout.challenge();
+        return challenge == null ? checkout.steps().authorization().operation() : challenge.operation();
     }
 
     private boolean isHere(Saga saga) {

@@ -10,11 +10,11 @@ import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.leader.SagasAtGateway;
 import pay.tessaly.engine.part.AnyPast;
 import pay.tessaly.engine.part.Coverage;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
-import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.saga.DeadlineIndex;
 import pay.tessaly.money.saga.OperationRef;
@@ -48,12 +48,6 @@ public final class BookedHolds {
         }
     }
 
-    /** The gateway's id of its authorization, or empty if that isn't known. */
-    public static String holdOf(Checkout checkout) {
-        Challenge challenge = checkout.challenge();
-        return challenge == null ? checkout.steps().authorization().operation() : challenge.operation();
-    }
-
     private void askNextShard() {
         if (shards.hasNext()) {
             ask(shards.next().id(), DeadlineIndex.NO_PAGE);
@@ -77,7 +71,7 @@ public final class BookedHolds {
 
     private void readHold(int shard, String id, Runnable ifNone) {
         read(shard, new Query.Find(id, Query.Until.NOW, 0), found -> {
-            String hold = holdOf(Checkout.read(id, found));
+            String hold = SagasAtGateway.holdOf(Checkout.read(id, found));
             if (hold.isEmpty()) {
                 ifNone.run();
             } else {

@@ -6,6 +6,8 @@ import java.util.function.Consumer;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.gateway.BindingCheck;
+import pay.tessaly.engine.gateway.BindingCheck.Verdict;
 import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayLinks;
 import pay.tessaly.engine.gateway.GatewayRoster;
@@ -29,18 +31,6 @@ public final class RecordedIdentity {
 
     private static final String NO_REFERENCE = "none";
 
-    /** @param why empty if it fits. Otherwise it says what differs, after the gateway's address */
-    public record Verdict(boolean isKnown, String why) {
-        static final Verdict FITS = new Verdict(true, "");
-
-        /** The gateway or a shard didn't answer. */
-        static final Verdict UNKNOWN = new Verdict(false, "");
-
-        public boolean fits() {
-            return equals(FITS);
-        }
-    }
-
     private final Reactor reactor;
     private final Placement placement;
     private final GatewayEntry entry;
@@ -59,7 +49,7 @@ public final class RecordedIdentity {
         reference = placement.settings().getOrDefault("gateway-first-reference/" + entry.place(), "");
     }
 
-    /** Compares the account that the gateway has just stated. It answers once, on the reactor. */
+    /** The {@link BindingCheck} of every node. */
     public static void compare(
             Reactor reactor, GatewayLinks links, GatewayEntry entry, String account, Consumer<Verdict> then) {
         HttpGateway.Endpoint client = links.to(entry, account, reactor);
