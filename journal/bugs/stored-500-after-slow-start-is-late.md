@@ -1,6 +1,6 @@
 # stored-500-after-slow-start-is-late
 
-**Found by** a model's reading of this project's manual and journal. It is **fixed for an adapter that [closes keys](../closed-keys.md)**. For others it is **open**, and has no fix that keeps the margin against paying twice.
+**Found by** a model's reading of this project's manual and journal. It is **fixed for an adapter that [closes keys](../closed-keys.md)**. At others such a payment now [waits for an operator](../no-new-keys.md), and is listed within the minute. The rest of this entry tells of 0.6.
 
 **How it shows.** A payout or refund meets the gateway's stored 500, and every node crashes before it hears that. The nodes take about 29 s to serve again. It is final about 66 s after the restart. Money moves once.
 
@@ -24,4 +24,4 @@ That operation has no row, and no read shows it before S + 30 s. Money is to mov
 | Start faster, or ask before there is a leader | The slow start is the fault itself, and any gain is lost to one that is slower by as much. An unfenced copy could also follow another leader's proof |
 | Wait 18 s in place of 34 if the call is inherited | **Built, and taken out.** The open test passes, and `oneThatWasHeldUpAndStaysPendingBehindALaggingSearchIsMadeOnce` pays twice |
 
-**Test.** `GivenUpCallsTest.aStoredErrorThatIsFirstHeardHalfAMinuteAfterARestartEndsInTime` is expected to fail. The test of that name in `ClosedKeysTest` passes, 10 s after the nodes start.
+**Test.** `GivenUpCallsTest.aStoredErrorThatIsFirstHeardHalfAMinuteAfterARestartIsListedInTime`. In `ClosedKeysTest` the payment ends 10 s after the nodes start.

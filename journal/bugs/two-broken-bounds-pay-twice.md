@@ -22,7 +22,9 @@ At A the payment must end, so at some time T the node sends it again, or fails i
 | Wait: never repeat a refund or payout that may have run, nor give it a new key | **Built, and taken out.** The test below passes. But one lost request at a gateway that keeps its word then leaves a payment open for good: 2 of 20 seeds of `faults` and 8 cases of `AbsenceTest` never ended |
 | Refuse refunds and payouts at such an adapter | The call is optional, so adapters that follow the manual would pay nobody |
 
-So it stays **open** for an adapter without the call. The second operation shows as a break. A gateway that can do this should be declared with the true lifetime of its keys, and with `promises_bounds` false, which rules the new key out.
+The entry understated it: the default profile promised bounds that nobody had stated, so one broken bound was enough for a new key.
+Since 0.7 [no empty search gives a refund or payout a new key](../no-new-keys.md), and the attempt above failed only because it forbade repeats too.
+What is left is a repeat at a gateway that both drops a key early and hides its operation. That is [an assumption](../fault-model.md).
 
 **Cost.** That of the second witness.
 

@@ -34,7 +34,8 @@ plant not-found-when-unsure overtaken-cancel route/Router 'call.undecided > 1' f
 # A gateway that breaks its word.
 plant trust-any-500 broken-bounds gateway/HttpGateway 'HttpAnswers.isGatewaysOwnError(response.body())' true
 plant believe-any-answer broken-bounds gateway/HttpAnswers 'fingerprint.of(operation) == expected ?' 'true ?'
-plant trust-search-lag crashed-proofs gateway/CallSafety 'else if (needsLongProof)' 'else if (false)'
+plant new-key-unclosed faults gateway/CallSafety 'canPayTwice && wanted instanceof Outwaiting' false
+plant expired-key-sent faults gateway/CallSafety 'canPayTwice && isInDoubt' false
 plant trust-key-ttl broken-bounds gateway/CallSafety 'GatewayProfile.TOLERATED_KEY_TTL_MS / 2' 86_400_000
 plant search-for-capture broken-bounds gateway/HttpGateway 'profile().needsSearch(call.ref().kind())' true
 plant keep-spare-hold broken-bounds gateway/HoldSearch '!spare.isEmpty()' false
@@ -42,7 +43,7 @@ plant forget-first-reversal broken-bounds gateway/InFlightCall 'made && made.suc
 plant ignore-dropped-keys broken-bounds gateway/CallDispatcher 'inFlightCall.mayHaveRunTwice()' false
 plant prove-again-after-crash crashed-proofs gateway/LongProofs 'saved != null' false
 plant saved-proof-is-done crashed-proofs gateway/LongProofs 'saved.leftMs() - passedMs' 0
-plant any-refund-is-whole crashed-proofs gateway/InFlightCall 'longProofs.isWholeReversal(ref())' true
+plant any-refund-is-whole crashed-proofs gateway/InFlightCall 'dispatcher.longProofs().isWholeReversal(ref)' true
 plant prove-again handed-proofs-short-keys gateway/Briefings 'briefing.lastEntry() + 1 != leader.firstEntry()' true
 plant handed-proof-is-done handed-proofs gateway/CallSafety 'ending(), proofLeftMs(nowMs)' 'ending(), 0'
 plant forget-never-sent rejections gateway/KeyUse '? Others.NONE_OF_THIS_CLUSTER : others' '? others : others'

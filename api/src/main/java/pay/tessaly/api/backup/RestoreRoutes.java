@@ -259,7 +259,8 @@ public final class RestoreRoutes {
             then.run();
             return;
         }
-        new DirectoryWrites(exchange).revise(kind.setting(), now -> RestoredSettings.lifting(now, kind), () -> {
+        long wallMs = exchange.reactor().loop().wallMs();
+        new DirectoryWrites(exchange).revise(kind.setting(), now -> RestoredSettings.lifting(now, kind, wallMs), () -> {
             LOG.info("the key {} ended the restore's pause of {}", exchange.keyName(), Json.name(kind));
             then.run();
         });

@@ -72,12 +72,12 @@ public final class RestoredSettings {
     }
 
     /** The changes that take the restore's pause off. That of payouts is the last, and so its end is the resume. */
-    static Map<String, String> lifting(Placement placement, Intake kind) {
+    static Map<String, String> lifting(Placement placement, Intake kind, long wallMs) {
         Map<String, String> changes = new TreeMap<>(Map.of(kind.setting(), lifted(placement, kind)));
         if (kind == Intake.PAYOUTS
                 && pauses(placement, kind)
                 && placement.featureLevel().atLeast(FeatureLevel.V0_6)) {
-            changes.putAll(Era.begunIn(placement));
+            changes.putAll(Era.begunIn(placement, wallMs));
             changes.putAll(PayoutGate.CLOSING);
         }
         return changes;

@@ -34,10 +34,13 @@ import pay.tessaly.money.saga.Outcome;
  *
  * <p>For both, an empty search counts only as far as its {@link AbsenceProof} vouches for it.
  *
- * <p>A second hold is voided, a second void does nothing, and a capture's look-up doesn't lag. Refunds, reversals and
- * payouts have none of these nets. So they also outwait a search that is far behind, and once a copy of theirs has gone
- * unanswered, no rejection fails them: the two waits wouldn't fit in the minute, and no wait bounds a broken gateway.
- * The reversal of a whole capture needn't outwait the search, since the gateway declines a second one.
+ * <p>That proof rests on the gateway's time bounds, so it serves only where a mistake has a net. A second hold is voided, a second
+ * void does nothing, a second reversal of a whole capture is declined, and a capture's look-up doesn't lag. A capture that only the
+ * search can show outwaits a search that is far behind.
+ *
+ * <p><b>A refund, a payout or a partial reversal</b> has no net, and one broken bound would pay it twice. Once a copy may have run,
+ * no empty search gives it a new key or fails it, and its key is sent only while the gateway must still remember it. After that,
+ * or after a stored error, it waits until the gateway shows its operation or an operator settles it.
  *
  * <p><b>A gateway that closes keys</b> needs none of this. A key that may have run is never sent again, but closed. That shows what
  * it has made, and bars the copies that are still on their way. So nothing rests on the search, on a wait or on a key's lifetime.
@@ -51,8 +54,6 @@ final class CallSafety {
     /** A call is given up once the gateway has rejected it for this long, so that a brief fault fails no payment. */
     private static final long REJECTED_FOR_GOOD_MS = 10_000;
 
-    private static final long CLOSING_REFUSED_FOR_GOOD_MS = 5000;
-
     /** Who else may have used the key. */
     enum Origin {
         NOBODY,
@@ -62,6 +63,10 @@ final class CallSafety {
     }
 
     private final OperationRef.Kind kind;
+
+    /** Whether it is a refund, a payout or a partial reversal. */
+    private final boolean canPayTwice;
+
     private final KeyUse use;
 
     /** Until then, the key can't be forgotten before any request that was ever sent with it has arrived. */
@@ -72,20 +77,18 @@ final class CallSafety {
 
     private CallState state = new LookingUp();
     private Doubt doubt = Doubt.NONE;
-    private boolean hasMetStoredError;
-    private long closingRefusedSinceMs = NEVER;
-    private boolean goesByBounds;
 
     /**
      * It starts with a look-up or a closing, unless {@link #firstUsed} follows.
      *
-     * @param lastSentMs no copy was sent after this
+     * @param replayWindowMs for this long after the key's first use, a copy arrives before the key is forgotten
      */
-    CallSafety(GatewayProfile profile, OperationRef.Kind kind, long lastSentMs, long keyKeptUntilMs, Origin origin) {
+    CallSafety(GatewayProfile profile, OperationRef.Kind kind, boolean canPayTwice, KeyUse use, long replayWindowMs) {
         this.profile = profile;
         this.kind = kind;
-        this.keyKeptUntilMs = keyKeptUntilMs;
-        use = new KeyUse(origin, lastSentMs);
+        this.canPayTwice = canPayTwice;
+        this.use = use;
+        keyKeptUntilMs = use.firstSentMs() + replayWindowMs;
         stopReplays();
     }
 
@@ -93,7 +96,12 @@ final class CallSafety {
         return state;
     }
 
-    private void become(CallState next) {
+    /** Every proof by the gateway's bounds starts here, an earlier release's too, so this is where one is refused. */
+    private void become(CallState wanted) {
+        CallState next = canPayTwice && wanted instanceof Outwaiting ? new Unprovable() : wanted;
+        if (next instanceof Unprovable && !closesKeys()) {
+            raise(Doubt.UNPROVABLE);
+        }
         Invariant.check(state.mayBecome(next), "a key that is given up is never sent again, nor a proof undone");
         state = next;
     }
@@ -104,7 +112,7 @@ final class CallSafety {
     }
 
     private boolean closesKeys() {
-        return profile.has(GatewayProfile.Feature.CLOSES_KEYS) && !goesByBounds;
+        return profile.has(GatewayProfile.Feature.CLOSES_KEYS);
     }
 
     /** Whether the next request, if it is no copy, closes the key. */
@@ -195,7 +203,7 @@ final class CallSafety {
             return;
         }
         use.hear(note.copies(), nowMs);
-        if (note.copies().rulesOutAll() && doubt == Doubt.UNPROVABLE && !use.hasUnansweredCopy()) {
+        if (note.copies().rulesOutAll() && doubt == Doubt.UNPROVABLE && !use.hasUnansweredCopy() && !awaitsOperator()) {
             doubt = Doubt.NO_OUTCOME;
         }
         if (ending == null) {
@@ -280,10 +288,9 @@ final class CallSafety {
     /**
      * Takes an answer to a copy that shows no operation.
      *
-     * @param cannotSucceedTwice the gateway declines the call, under any key, once it has succeeded
      * @return the wait that a stored error has started, if a later leader should be spared that
      */
-    OptionalLong onSent(GatewayResult gatewayResult, boolean cannotSucceedTwice, long nowMs) {
+    OptionalLong onSent(GatewayResult gatewayResult, long nowMs) {
         if (gatewayResult instanceof GatewayResult.Throttled) {
             return OptionalLong.empty();
         }
@@ -292,14 +299,17 @@ final class CallSafety {
             onRejected();
             return OptionalLong.empty();
         }
+        if (gatewayResult == GatewayResult.Nothing.NOT_ADMITTED && canPayTwice) {
+            // Its key's life hasn't begun, so a long outage leaves no payment to an operator.
+            return OptionalLong.empty();
+        }
         use.unanswered();
-        hasMetStoredError |= gatewayResult == GatewayResult.Nothing.KEY_SPOILED;
         if (closesKeys() && state instanceof Live) {
             stopReplays();
             return OptionalLong.empty();
         }
         return gatewayResult == GatewayResult.Nothing.KEY_SPOILED && state instanceof Live
-                ? onStoredError(cannotSucceedTwice, nowMs)
+                ? onStoredError(nowMs)
                 : OptionalLong.empty();
     }
 
@@ -307,12 +317,11 @@ final class CallSafety {
      * While the key is kept, a copy that is held up will meet the same error, so none is outwaited. But an error names
      * no call, and may be another's. So that short cut needs it twice, which a stored one gives.
      */
-    private OptionalLong onStoredError(boolean cannotSucceedTwice, long nowMs) {
-        boolean needsLongProof = isIrreversible() && !cannotSucceedTwice;
+    private OptionalLong onStoredError(long nowMs) {
         int errors = use.metStoredError();
         if (!profile.promisesBounds()) {
             becomeUnprovable();
-        } else if (needsLongProof) {
+        } else if (kind == OperationRef.Kind.CAPTURE && profile.needsSearch(kind)) {
             awaitNewKey(Math.max(outwaitedMs(), nowMs + GatewayProfile.TOLERATED_SEARCH_LAG_MS));
             return OptionalLong.of(proofLeftMs(nowMs));
         } else if (nowMs >= keyKeptUntilMs) {
@@ -365,34 +374,23 @@ final class CallSafety {
             return gatewayResult.isAnswer() && askedMs >= provableAtMs() ? ending() : null;
         }
         long knownMs = needsWitness() ? Math.min(vouchedMs, nowMs) : nowMs;
-        if (absent && state instanceof Live) {
+        if (absent && state instanceof Live && nowMs >= lastSendableMs(replayWindowMs)) {
+            becomeUnprovable();
+        } else if (absent && state instanceof Live) {
             allowReplay(askedMs, nowMs, replayWindowMs, knownMs);
         }
         return absent && askedMs >= provableAtMs() && isProved(knownMs) ? ending() : null;
     }
 
     /** Takes an answer to the key's closing that shows no operation. Returns the call's outcome if that is now proved. */
-    Outcome.@Nullable Result onClosed(GatewayResult gatewayResult, long nowMs) {
+    Outcome.@Nullable Result onClosed(GatewayResult gatewayResult) {
         if (gatewayResult == GatewayResult.Nothing.REJECTED || gatewayResult == GatewayResult.Nothing.NO_SUCH_CALL) {
-            onClosingRefused(gatewayResult == GatewayResult.Nothing.REJECTED && hasMetStoredError, nowMs);
+            raise(Doubt.UNPROVABLE);
         }
         if (!showsAbsence(gatewayResult) || isFailedByOperator()) {
             return null;
         }
         return state instanceof GivenUp givenUp ? givenUp.ending() : Outcome.Result.KEY_DEAD;
-    }
-
-    /** Where nobody has promised closings, the bounds still are, unless the adapter says that a stored error may yet make something. */
-    private void onClosingRefused(boolean doubtsStoredError, long nowMs) {
-        closingRefusedSinceMs = Math.min(closingRefusedSinceMs, nowMs);
-        if (!profile.isFound() || doubtsStoredError) {
-            raise(Doubt.UNPROVABLE);
-        } else if (nowMs - closingRefusedSinceMs >= CLOSING_REFUSED_FOR_GOOD_MS) {
-            goesByBounds = true;
-            if (state instanceof Closing) {
-                stopReplays();
-            }
-        }
     }
 
     /** Whether a look-up's answer has nothing that this call may have made. */
@@ -414,6 +412,9 @@ final class CallSafety {
         if (!(state instanceof GivenUp givenUp)
                 || (kind == OperationRef.Kind.CAPTURE && givenUp.ending() == Outcome.Result.KEY_DEAD)) {
             become(new RuledOut(Outcome.Result.DECLINED, withSlack(outwaitedMs())));
+        } else if (awaitsOperator()) {
+            become(new RuledOut(use.wasRejected() ? givenUp.ending() : Outcome.Result.DECLINED, use.lastSentMs()));
+            doubt = Doubt.NO_OUTCOME;
         } else if (!isFailedByOperator()) {
             become(new RuledOut(givenUp.ending(), givenUp.provableAtMs()));
         }
@@ -429,10 +430,11 @@ final class CallSafety {
         if (!isVouched(knownMs + MAX_REPLAY_WINDOW_MS > nowMs)) {
             return;
         }
-        if ((kind == OperationRef.Kind.REFUND || kind == OperationRef.Kind.PAYOUT) && profile.promisesBounds()) {
+        if (canPayTwice && profile.promisesBounds()) {
             use.ruleOutLostCluster();
         }
-        long untilMs = Math.min(askedMs + replayWindowMs, knownMs + MAX_REPLAY_WINDOW_MS);
+        long untilMs = Math.min(
+                Math.min(askedMs + replayWindowMs, knownMs + MAX_REPLAY_WINDOW_MS), lastSendableMs(replayWindowMs));
         if (untilMs > nowMs) {
             become(new Replayable(untilMs));
         } else if (!mayHaveRun() || (askedMs >= outwaitedMs() && isBounded())) {
@@ -440,6 +442,15 @@ final class CallSafety {
         } else {
             become(new LookingUp());
         }
+    }
+
+    /**
+     * A later copy could meet a gateway that has forgotten the key, and whose search has missed what an earlier copy made. A call
+     * that only a lost cluster may have sent has no known age. The operator's resume stands for it, if the gateway promises bounds.
+     */
+    private long lastSendableMs(long replayWindowMs) {
+        boolean isInDoubt = profile.promisesBounds() ? use.oursMayHaveRun() : mayHaveRun();
+        return canPayTwice && isInDoubt ? use.firstSentMs() + replayWindowMs : NEVER;
     }
 
     private boolean isProved(long knownMs) {
@@ -494,9 +505,13 @@ final class CallSafety {
         become(new Outwaiting(Outcome.Result.KEY_DEAD, withSlack(visibleAtMs)));
     }
 
-    private void becomeUnprovable() {
+    void becomeUnprovable() {
         become(new Unprovable());
-        raise(Doubt.UNPROVABLE);
+    }
+
+    /** Whether it could pay twice, and only the gateway or an operator can end it now. */
+    boolean awaitsOperator() {
+        return canPayTwice && state instanceof Unprovable;
     }
 
     private Outcome.@Nullable Result ending() {

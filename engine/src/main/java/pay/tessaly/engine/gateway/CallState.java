@@ -17,6 +17,8 @@ import pay.tessaly.money.saga.Outcome;
  * Closing                 the last leader's word that none has                     LookingUp
  * Live                    a stored error, or a withdrawal                          Outwaiting, for a new key
  * Live                    a stored error, at a gateway that promises no bounds     Unprovable
+ * any                     what would be Outwaiting, if it could pay twice          Unprovable
+ * Live                    a look-up after its key's lifetime, if it could pay twice  Unprovable
  * Live                    ten seconds of rejections                                RuledOut, or Outwaiting if a copy may have run
  * LookingUp               its hold is voided                                       HoldVoided
  * any but the operator's  an earlier leader's proof, from the log or a briefing    that proof's state
@@ -77,7 +79,7 @@ sealed interface CallState {
     /** An operator's word stands in for proof. Copies are still outwaited, and a look-up must still be answered. */
     record FailedByOperator(long provableAtMs) implements GivenUp {}
 
-    /** The key is spoiled, and no wait can show that it made nothing. */
+    /** The key is spoiled or may be forgotten, and no wait can show that it made nothing. */
     record Unprovable() implements GivenUp {
         @Override
         public Outcome.Result ending() {

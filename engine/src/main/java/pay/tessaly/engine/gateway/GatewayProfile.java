@@ -109,10 +109,6 @@ public record GatewayProfile(
         return fields.path(name).booleanValue();
     }
 
-    boolean isFound() {
-        return false;
-    }
-
     public boolean has(Feature feature) {
         return features.contains(feature);
     }

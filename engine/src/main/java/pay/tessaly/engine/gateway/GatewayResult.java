@@ -52,6 +52,8 @@ public sealed interface GatewayResult {
         STILL_RUNNING,
         /** The answer has an operation whose id can't be recorded. Like no answer, it settles nothing. */
         ID_TOO_LONG,
+        /** The request never left, or was turned away for its key or account. It says nothing, but this copy had no effect. */
+        NOT_ADMITTED,
         /** No answer, or one that says nothing. */
         NO_ANSWER
     }
@@ -69,6 +71,11 @@ public sealed interface GatewayResult {
         return result() != Meters.CallResult.NO_ANSWER && !(this instanceof Throttled);
     }
 
+    /** Whether it shows nothing of the gateway's service, not even that it is up. */
+    default boolean isSilence() {
+        return this == Nothing.NO_ANSWER || this == Nothing.NOT_ADMITTED;
+    }
+
     default Meters.CallResult result() {
         return switch (this) {
             case Decided decided -> decided.succeeded() ? Meters.CallResult.SUCCEEDED : Meters.CallResult.DECLINED;
@@ -78,7 +85,8 @@ public sealed interface GatewayResult {
             case Nothing.REJECTED, Nothing.NO_SUCH_CALL -> Meters.CallResult.REJECTED;
             case Throttled _ -> Meters.CallResult.THROTTLED;
             case Nothing.MISMATCH, Nothing.REFERENCE_TAKEN -> Meters.CallResult.MISMATCH;
-            case Nothing.STILL_RUNNING, Nothing.ID_TOO_LONG, Nothing.NO_ANSWER -> Meters.CallResult.NO_ANSWER;
+            case Nothing.STILL_RUNNING, Nothing.ID_TOO_LONG, Nothing.NOT_ADMITTED, Nothing.NO_ANSWER ->
+                Meters.CallResult.NO_ANSWER;
         };
     }
 }

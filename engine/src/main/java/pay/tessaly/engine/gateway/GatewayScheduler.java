@@ -243,7 +243,7 @@ public final class GatewayScheduler {
         seen.authorized += inFlightCall.kind == OperationRef.Kind.AUTHORIZATION && gatewayResult.isOperation() ? 1 : 0;
         if (gatewayResult instanceof GatewayResult.Throttled(long retryAfterMs)) {
             refused(inFlightCall, retryAfterMs, first);
-        } else if (gatewayResult == GatewayResult.Nothing.NO_ANSWER) {
+        } else if (gatewayResult.isSilence()) {
             timeouts.unanswered(inFlightCall.kind, tookMs);
             // Only its next request tells a queue from an outage.
             if (!(first && mayBeInLine(inFlightCall))) {
@@ -365,7 +365,7 @@ public final class GatewayScheduler {
 
     /** One that says it is busy isn't silent. */
     private void heard(GatewayResult gatewayResult, long tookMs) {
-        if (gatewayResult != GatewayResult.Nothing.NO_ANSWER) {
+        if (!gatewayResult.isSilence()) {
             reportSoon();
             seen.answers++;
             seen.answerMs += tookMs;

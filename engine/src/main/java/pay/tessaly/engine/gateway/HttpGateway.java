@@ -383,9 +383,14 @@ public final class HttpGateway implements Gateway {
                     }
                     yield GatewayResult.Nothing.REJECTED;
                 }
-                case 401, StatedProfile.OTHER_ACCOUNT ->
+                case 401, StatedProfile.OTHER_ACCOUNT -> {
                     complain(kind, purpose, "status " + response.status() + CHECK_ADDRESS);
-                default -> GatewayResult.Nothing.NO_ANSWER;
+                    yield GatewayResult.Nothing.NOT_ADMITTED;
+                }
+                default ->
+                    response.equals(Response.NOT_SENT)
+                            ? GatewayResult.Nothing.NOT_ADMITTED
+                            : GatewayResult.Nothing.NO_ANSWER;
             };
         } catch (GatewayOperation.IdTooLong tooLong) {
             complain(kind, purpose, "a body that can't be used, since " + tooLong.getMessage());

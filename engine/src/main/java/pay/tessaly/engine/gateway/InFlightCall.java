@@ -93,7 +93,11 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             // Every proof counts from when the last earlier leader has stopped sending.
             long leftMs = dispatcher.leader().earlierLeaseLeftMs();
             long stoppedMs = dispatcher.loop().nowMs() + leftMs;
-            safety = newSafety(stoppedMs, ageMs + leftMs, origin);
+            long firstMs = stoppedMs - leftMs - ageMs;
+            if (origin == CallSafety.Origin.EARLIER_LEADER && givesMoney()) {
+                firstMs = Math.max(firstMs, dispatcher.unusedUntilMs(call).orElse(firstMs));
+            }
+            safety = newSafety(call.ref(), new KeyUse(origin, firstMs, stoppedMs));
             pendingAnswers = dispatcher.longProofs().isWithBank(call) ? PollSchedule.WITH_BANK : 0;
             if (call.isBarred()) {
                 safety.bar(stoppedMs);
@@ -115,15 +119,16 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         safety().wasUnusedUntil(unusedMs, scheduler.safeWindowMs());
     }
 
-    private CallSafety newSafety(long lastSentMs, long ageMs, CallSafety.Origin origin) {
-        return new CallSafety(
-                scheduler.gateway().profile(), kind, lastSentMs, lastSentMs - ageMs + scheduler.safeWindowMs(), origin);
+    private CallSafety newSafety(OperationRef ref, KeyUse use) {
+        boolean canPayTwice = givesMoney() && !dispatcher.longProofs().isWholeReversal(ref);
+        return new CallSafety(scheduler.gateway().profile(), kind, canPayTwice, use, scheduler.safeWindowMs());
     }
 
     /** Without one, the latest request was the key's first use, if there has been any. */
     private CallSafety safety() {
         if (safety == null) {
-            safety = newSafety(requests == 0 ? dispatcher.loop().nowMs() : askedMs, 0, CallSafety.Origin.NOBODY)
+            long sentMs = requests == 0 ? dispatcher.loop().nowMs() : askedMs;
+            safety = newSafety(ref(), new KeyUse(CallSafety.Origin.NOBODY, sentMs, sentMs))
                     .firstUsed();
         }
         safety.goBy(scheduler.gateway().profile());
@@ -364,7 +369,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         }
         long nowMs = dispatcher.loop().nowMs();
         if (answered == Activity.SENDING) {
-            onSent(gatewayResult, nowMs);
+            dispatcher.longProofs().onSent(ref(), safety(), gatewayResult, nowMs);
         } else if (answered == Activity.SEARCHING) {
             OwnRows rows = absence().rows();
             boolean rowsCount = !safety().isFailedByOperator() || !rows.areDisowned();
@@ -376,7 +381,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
                 return;
             }
             Outcome.Result proved = inquiry == Inquiry.CLOSING
-                    ? safety().onClosed(gatewayResult, nowMs)
+                    ? safety().onClosed(gatewayResult)
                     : safety().onLookedUp(
                                     gatewayResult,
                                     askedMs,
@@ -431,19 +436,6 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         safety().onSettledUnseen();
         startAfter(lookedUp.isAnswer() ? 0 : RetrySchedule.FIRST_PAUSE_MS);
         return true;
-    }
-
-    private void onSent(GatewayResult gatewayResult, long nowMs) {
-        LongProofs longProofs = dispatcher.longProofs();
-        safety().onSent(gatewayResult, longProofs.isWholeReversal(ref()), nowMs)
-                .ifPresent(leftMs -> longProofs.save(ref(), SpoiledKeys.Cause.STORED_ERROR, leftMs));
-        if (gatewayResult == GatewayResult.Nothing.REJECTED) {
-            if (longProofs.mayHaveLostKey(ref())) {
-                safety().giveUpLostKey(nowMs);
-            }
-            safety().rejectionLeftMs(nowMs)
-                    .ifPresent(leftMs -> longProofs.save(ref(), SpoiledKeys.Cause.REJECTED, leftMs));
-        }
     }
 
     Briefing.@Nullable Note note() {
@@ -566,6 +558,9 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
 
     private void retry(long atLeastMs) {
         if (!over) {
+            if (safety != null && safety.awaitsOperator() && pending == null) {
+                dispatcher.longProofs().saveWaitForOperator(ref());
+            }
             dispatcher.gatherer().release(this);
             long pauseMs = RetrySchedule.pauseMs(pauses++, dispatcher.loop().random());
             long nowMs = dispatcher.loop().nowMs();

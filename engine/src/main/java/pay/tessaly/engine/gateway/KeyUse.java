@@ -26,12 +26,14 @@ final class KeyUse {
 
     private Own own = Own.NONE_SENT;
     private Others others;
+    private long firstSentMs;
     private long lastSentMs;
     private long firstRejectedMs = CallState.NEVER;
     private int storedErrors;
 
-    /** @param lastSentMs no copy was sent after this */
-    KeyUse(Origin origin, long lastSentMs) {
+    /** No copy was sent before the first time, or after the second. */
+    KeyUse(Origin origin, long firstSentMs, long lastSentMs) {
+        this.firstSentMs = firstSentMs;
         this.lastSentMs = lastSentMs;
         others = switch (origin) {
             case NOBODY -> Others.NOBODY;
@@ -41,6 +43,7 @@ final class KeyUse {
     }
 
     void sent(long nowMs) {
+        firstSentMs = mayHaveRun() ? firstSentMs : nowMs;
         lastSentMs = nowMs;
         reach(hasUnansweredCopy() ? Own.TWO_MAY_HAVE_RUN : Own.ALL_REFUSED);
     }
@@ -85,6 +88,11 @@ final class KeyUse {
     /** A look-up has proved that a lost cluster's copies made nothing. */
     void ruleOutLostCluster() {
         others = others == Others.LOST_CLUSTER ? Others.NOBODY : others;
+    }
+
+    /** No copy that may have run was sent before this. */
+    long firstSentMs() {
+        return firstSentMs;
     }
 
     long lastSentMs() {

@@ -53,7 +53,26 @@ record LongProofs(
                 && checkout.reversesWhole(ref.part());
     }
 
-    boolean mayHaveLostKey(OperationRef ref) {
+    /** Gives the call's safety an answer to a copy that shows no operation, and saves the wait that this starts. */
+    void onSent(OperationRef ref, CallSafety safety, GatewayResult answer, long nowMs) {
+        safety.onSent(answer, nowMs).ifPresent(leftMs -> save(ref, SpoiledKeys.Cause.STORED_ERROR, leftMs));
+        if (answer == GatewayResult.Nothing.REJECTED) {
+            if (mayHaveLostKey(ref)) {
+                safety.giveUpLostKey(nowMs);
+            }
+            safety.rejectionLeftMs(nowMs).ifPresent(leftMs -> save(ref, SpoiledKeys.Cause.REJECTED, leftMs));
+        }
+    }
+
+    /** Below V0_7 it is saved as a proof that never ends, which an earlier release understands too. */
+    void saveWaitForOperator(OperationRef ref) {
+        if (spoiled.find(ref, loop.wallMs()) == null) {
+            boolean isKnown = level.get().atLeast(SpoiledKeys.Cause.UNPROVABLE.since());
+            save(ref, isKnown ? SpoiledKeys.Cause.UNPROVABLE : SpoiledKeys.Cause.STORED_ERROR, Integer.MAX_VALUE);
+        }
+    }
+
+    private boolean mayHaveLostKey(OperationRef ref) {
         if (ref.kind() == OperationRef.Kind.REFUND) {
             return sagas.apply(Saga.key(ref.owner(), ref.part())) instanceof Refund refund && refund.mayHaveLostKey();
         }
@@ -91,6 +110,7 @@ record LongProofs(
             switch (saved.cause()) {
                 case STORED_ERROR -> safety.resumeProof(leftMs, stoppedMs);
                 case REJECTED -> safety.resumeRejection(leftMs, stoppedMs);
+                case UNPROVABLE -> safety.becomeUnprovable();
                 case OPERATOR -> safety.failByOperator();
             }
         }

@@ -328,7 +328,7 @@ public final class WaitingShoppers {
             long askedMs = dispatcher.loop().nowMs();
             gateway().read(wait.call, wait.challenge.operation(), answer -> {
                 scheduler.observeUnqueued(answer, askedMs);
-                then.accept(answer != GatewayResult.Nothing.NO_ANSWER);
+                then.accept(!answer.isSilence());
             });
         }
         return wait != null;

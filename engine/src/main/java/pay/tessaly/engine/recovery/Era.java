@@ -11,7 +11,8 @@ import pay.tessaly.cluster.placement.Placement;
 public final class Era {
     private static final String SETTING = "era";
 
-    public static final Map<String, String> NONE = Map.of(SETTING, "");
+    private static final String BEGAN_AT = "era-began";
+    public static final Map<String, String> NONE = Map.of(SETTING, "", BEGAN_AT, "");
 
     private Era() {}
 
@@ -26,7 +27,13 @@ public final class Era {
                 || !(of(placement).isEmpty() || of(placement).equals(named));
     }
 
-    public static Map<String, String> begunIn(Placement placement) {
-        return Map.of(SETTING, Long.toString(placement.clusterId(), Character.MAX_RADIX));
+    /** The time of day of the resume, or 0 if there was none. */
+    static long beganAtMs(Placement placement) {
+        return Long.parseLong(placement.settings().getOrDefault(BEGAN_AT, "0"));
+    }
+
+    public static Map<String, String> begunIn(Placement placement, long wallMs) {
+        return Map.of(
+                SETTING, Long.toString(placement.clusterId(), Character.MAX_RADIX), BEGAN_AT, Long.toString(wallMs));
     }
 }

@@ -138,7 +138,12 @@ final class HeldCalls {
         long backupAtMs = RecoveryStage.of(placement) == RecoveryStage.LIVE
                 ? Long.MAX_VALUE
                 : RecoveryStage.backupAtMs(placement);
-        GatewayCall aged = call.since(Math.min(call.sinceMs(), backupAtMs));
+        long sinceMs = Math.min(call.sinceMs(), backupAtMs);
+        if (isTransfer(call.ref()) && provedUnsent.contains(call.ref())) {
+            // The operator has resumed it as unsent, so only this cluster's copies count for its key's age.
+            sinceMs = Math.max(sinceMs, Era.beganAtMs(placement));
+        }
+        GatewayCall aged = call.since(sinceMs);
         if (inherited.contains(call.ref())) {
             dispatcher.inherit(aged);
         } else {

@@ -23,10 +23,10 @@ class CallSafetyTest {
 
     /** A request a second, for an hour. Look-ups find nothing. Returns the call's outcome and its second, or "open". */
     private static String play(CallSafety safety, GatewayResult firstAnswer, GatewayResult laterAnswers) {
-        safety.onSent(firstAnswer, false, 0);
+        safety.onSent(firstAnswer, 0);
         for (long nowMs = 1000; nowMs < 3_600_000; nowMs += 1000) {
             if (safety.trySend(nowMs)) {
-                safety.onSent(laterAnswers, false, nowMs);
+                safety.onSent(laterAnswers, nowMs);
                 continue;
             }
             Outcome.Result result = safety.onLookedUp(NOT_FOUND, nowMs, nowMs, WINDOW_MS, nowMs);
@@ -38,7 +38,48 @@ class CallSafetyTest {
     }
 
     private static CallSafety firstSentAtZero(GatewayProfile profile, Kind kind) {
-        return new CallSafety(profile, kind, 0, WINDOW_MS, Origin.NOBODY).firstUsed();
+        return safety(profile, kind, Origin.NOBODY, WINDOW_MS).firstUsed();
+    }
+
+    /** A reversal is a partial one. */
+    private static CallSafety safety(GatewayProfile profile, Kind kind, Origin origin, long windowMs) {
+        boolean canPayTwice = CallSafety.movesMoney(kind) && kind != Kind.CAPTURE;
+        return new CallSafety(profile, kind, canPayTwice, new KeyUse(origin, 0, 0), windowMs);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REFUND", "PAYOUT", "REVERSAL"})
+    void aKeyThatMayHaveRunIsNotSentAfterItsLifetime(Kind kind) {
+        for (Origin origin : Origin.values()) {
+            CallSafety safety = safety(origin == Origin.LOST_CLUSTER ? UNBOUNDED : BOUNDED, kind, origin, 30_000);
+            if (origin == Origin.NOBODY) {
+                safety.firstUsed().onSent(NO_ANSWER, 0);
+            }
+            safety.onLookedUp(NOT_FOUND, 30_000, 30_000, 30_000, 30_000);
+            assertThat(safety.trySend(30_000)).isFalse();
+            assertThat(safety.awaitsOperator()).isTrue();
+        }
+    }
+
+    @Test
+    void aKeysLifeStartsWithTheFirstCopyThatMayHaveRun() {
+        CallSafety safety = safety(BOUNDED, Kind.PAYOUT, Origin.NOBODY, 30_000).firstUsed();
+        safety.onSent(new GatewayResult.Throttled(0), 0);
+        safety.onSent(GatewayResult.Nothing.NOT_ADMITTED, 0);
+        safety.onLookedUp(NOT_FOUND, 100_000, 100_000, 30_000, 100_000);
+        assertThat(safety.trySend(100_000)).isTrue();
+        safety.onSent(NO_ANSWER, 105_000);
+        safety.onLookedUp(NOT_FOUND, 125_000, 125_000, 30_000, 125_000);
+        assertThat(safety.trySend(129_999)).isTrue();
+        assertThat(safety.trySend(130_000)).isFalse();
+    }
+
+    @Test
+    void anEarlierReleasesProofGivesAPayoutNoNewKey() {
+        CallSafety safety = safety(BOUNDED, Kind.PAYOUT, Origin.EARLIER_LEADER, WINDOW_MS);
+        safety.resumeProof(1000, 0);
+        assertThat(play(safety, NO_ANSWER, NO_ANSWER)).isEqualTo("open");
+        assertThat(safety.doubt()).isEqualTo(Doubt.UNPROVABLE);
     }
 
     @ParameterizedTest
@@ -46,9 +87,9 @@ class CallSafetyTest {
             AUTHORIZATION, KEY_SPOILED, KEY_SPOILED, KEY_DEAD 4
             CAPTURE,       KEY_SPOILED, KEY_SPOILED, KEY_DEAD 2
             VOID,          KEY_SPOILED, KEY_SPOILED, KEY_DEAD 4
-            REVERSAL,      KEY_SPOILED, KEY_SPOILED, KEY_DEAD 35
-            REFUND,        KEY_SPOILED, KEY_SPOILED, KEY_DEAD 35
-            PAYOUT,        KEY_SPOILED, KEY_SPOILED, KEY_DEAD 35
+            REVERSAL,      KEY_SPOILED, KEY_SPOILED, open
+            REFUND,        KEY_SPOILED, KEY_SPOILED, open
+            PAYOUT,        KEY_SPOILED, KEY_SPOILED, open
             CAPTURE,       KEY_SPOILED, NO_ANSWER,   open
             AUTHORIZATION, NO_ANSWER,   NO_ANSWER,   open
             AUTHORIZATION, MISMATCH,    MISMATCH,    open
@@ -65,8 +106,8 @@ class CallSafetyTest {
 
     @Test
     void aLookUpThatLeftJustTooEarlyIsSoonRepeated() {
-        CallSafety safety = firstSentAtZero(BOUNDED, Kind.PAYOUT);
-        safety.onSent(KEY_SPOILED, false, 0);
+        CallSafety safety = firstSentAtZero(BOUNDED.withoutListedCaptures(), Kind.CAPTURE);
+        safety.onSent(KEY_SPOILED, 0);
         long dueMs = safety.shortenForProof(60_000, 0);
 
         assertThat(safety.onLookedUp(NOT_FOUND, dueMs - 1, dueMs, WINDOW_MS, dueMs))
@@ -76,8 +117,8 @@ class CallSafetyTest {
 
     @Test
     void aProofThatLacksOnlyItsWitnessIsSoonTriedAgainAndThenEverMoreRarely() {
-        CallSafety safety = firstSentAtZero(BOUNDED, Kind.PAYOUT);
-        safety.onSent(KEY_SPOILED, false, 0);
+        CallSafety safety = firstSentAtZero(BOUNDED.withoutListedCaptures(), Kind.CAPTURE);
+        safety.onSent(KEY_SPOILED, 0);
         long dueMs = safety.shortenForProof(60_000, 0);
 
         assertThat(safety.onLookedUp(NOT_FOUND, dueMs, dueMs, WINDOW_MS, dueMs - 2300))
@@ -92,13 +133,14 @@ class CallSafetyTest {
     @CsvSource(textBlock = """
             PAYOUT,        true,  NO_ANSWER,   Replayable
             PAYOUT,        true,  REJECTED,    LookingUp
-            PAYOUT,        true,  KEY_SPOILED, Outwaiting
+            PAYOUT,        true,  KEY_SPOILED, Replayable
+            PAYOUT,        false, KEY_SPOILED, Unprovable
             AUTHORIZATION, true,  KEY_SPOILED, Replayable
             AUTHORIZATION, false, KEY_SPOILED, Unprovable
             """)
     void whereTheFirstAnswerLeads(Kind kind, boolean bounded, GatewayResult.Nothing first, String expected) {
         CallSafety safety = firstSentAtZero(bounded ? BOUNDED : UNBOUNDED, kind);
-        safety.onSent(first, false, 0);
+        safety.onSent(first, 0);
         assertThat(safety.state().getClass().getSimpleName()).isEqualTo(expected);
     }
 
@@ -107,7 +149,7 @@ class CallSafetyTest {
     void noLateAnswerUndoesAnOperatorsWord(GatewayResult.Nothing late) {
         CallSafety safety = firstSentAtZero(BOUNDED, Kind.PAYOUT);
         safety.failByOperator();
-        safety.onSent(late, false, 1000);
+        safety.onSent(late, 1000);
         assertThat(safety.onLookedUp(late, 2000, 2000, WINDOW_MS, 2000)).isNull();
         assertThat(safety.state()).isInstanceOf(CallState.FailedByOperator.class);
         assertThat(safety.trySend(2000)).isFalse();
@@ -138,12 +180,13 @@ class CallSafetyTest {
     void keysThatAreKeptTooBrieflyGetOneCopyOnceTheLastIsOutwaited() {
         GatewayProfile slow = new GatewayProfile(60_000, 2000, true, true);
         long windowMs = slow.replayWindowMs(60_000);
-        CallSafety safety = new CallSafety(slow, Kind.PAYOUT, 0, windowMs, Origin.NOBODY).firstUsed();
-        safety.onSent(new GatewayResult.Throttled(0), false, 0);
+        CallSafety safety =
+                safety(slow, Kind.AUTHORIZATION, Origin.NOBODY, windowMs).firstUsed();
+        safety.onSent(new GatewayResult.Throttled(0), 0);
         safety.onLookedUp(NOT_FOUND, 1000, 1000, windowMs, 1000);
         assertThat(safety.trySend(1000)).as("after a copy that did nothing").isTrue();
 
-        safety.onSent(NO_ANSWER, false, 6000);
+        safety.onSent(NO_ANSWER, 6000);
         assertThat(safety.trySend(6000)).isFalse();
         safety.onLookedUp(NOT_FOUND, 64_000, 64_000, windowMs, 64_000);
         assertThat(safety.trySend(64_000)).isFalse();
@@ -153,8 +196,8 @@ class CallSafetyTest {
 
     @Test
     void anOperationWithOtherTermsFailsNoCallThatMayHaveMadeIt() {
-        CallSafety inherited = new CallSafety(BOUNDED, Kind.PAYOUT, 0, 0, Origin.EARLIER_LEADER);
-        CallSafety restored = new CallSafety(BOUNDED, Kind.PAYOUT, 0, 0, Origin.LOST_CLUSTER);
+        CallSafety inherited = safety(BOUNDED, Kind.PAYOUT, Origin.EARLIER_LEADER, 0);
+        CallSafety restored = safety(BOUNDED, Kind.PAYOUT, Origin.LOST_CLUSTER, 0);
         assertThat(inherited.onLookedUp(REFERENCE_TAKEN, 60_000, 60_000, WINDOW_MS, 60_000))
                 .isNull();
         assertThat(inherited.trySend(60_000)).isFalse();

@@ -383,9 +383,9 @@ public final class Checkout implements Saga {
         return isFinal() || (reason() != Reason.NONE && !capturesInDoubt);
     }
 
-    /** Whether the leg's reversal is of its whole capture, which the gateway refunds only once. */
+    /** Whether the latest attempt at the leg's reversal is of its whole capture, which the gateway refunds only once. */
     public boolean reversesWhole(String seller) {
-        return !steps.reversal(order.legOf(seller)).isReduced();
+        return steps.reversal(order.legOf(seller)).withheld() == 0;
     }
 
     public boolean hidesUndoing() {

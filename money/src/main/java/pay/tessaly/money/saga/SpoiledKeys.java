@@ -16,7 +16,8 @@ import pay.tessaly.base.FeatureLevel;
  * The keys that have lately been given up, and whose proof takes long. With this a proof goes on after a crash or a split.
  * Nobody sends such a key again: the leader that notes it has stopped, and a later one finds it here first.
  *
- * <p>A key that is missing only starts its proof again, so keys just age out. An operator's word is kept far longer.
+ * <p>A key that is missing only starts its proof again, so keys just age out. An operator's word, and a wait for one, are
+ * kept far longer.
  */
 public final class SpoiledKeys implements Encodable {
     /** The tag of {@link #note}'s command, in both kinds of book. */
@@ -34,12 +35,18 @@ public final class SpoiledKeys implements Encodable {
         /** The gateway has rejected every copy that was ever sent. */
         REJECTED,
         /** An operator says that it moved no money. */
-        OPERATOR;
+        OPERATOR,
+        /** Nothing can prove that it moved no money, so it waits for an operator. */
+        UNPROVABLE;
 
         private static final List<Cause> ALL = List.of(values());
 
         public FeatureLevel since() {
-            return this == STORED_ERROR ? FeatureLevel.V0_3 : FeatureLevel.V0_4;
+            return switch (this) {
+                case STORED_ERROR -> FeatureLevel.V0_3;
+                case REJECTED, OPERATOR -> FeatureLevel.V0_4;
+                case UNPROVABLE -> FeatureLevel.V0_7;
+            };
         }
     }
 
@@ -54,7 +61,8 @@ public final class SpoiledKeys implements Encodable {
         }
 
         private boolean isStale(long nowMs) {
-            return notedMs < nowMs - (cause() == Cause.OPERATOR ? KEEP_WORD_MS : KEEP_MS);
+            return notedMs
+                    < nowMs - (cause() == Cause.OPERATOR || cause() == Cause.UNPROVABLE ? KEEP_WORD_MS : KEEP_MS);
         }
     }
 
@@ -62,6 +70,8 @@ public final class SpoiledKeys implements Encodable {
 
     /** Apart, so that no flood of errors pushes one out. */
     private final SequencedMap<OperationRef, Wait> words = new LinkedHashMap<>();
+
+    private final SequencedMap<OperationRef, Wait> awaitingWords = new LinkedHashMap<>();
 
     public static Command note(OperationRef ref, Cause cause, long leftMs) {
         return note(ref, (long) cause.ordinal() << TIME_BITS | leftMs);
@@ -86,12 +96,16 @@ public final class SpoiledKeys implements Encodable {
     }
 
     private SequencedMap<OperationRef, Wait> tableOf(Wait wait) {
-        return wait.cause() == Cause.OPERATOR ? words : oldestFirst;
+        return switch (wait.cause()) {
+            case STORED_ERROR, REJECTED -> oldestFirst;
+            case OPERATOR -> words;
+            case UNPROVABLE -> awaitingWords;
+        };
     }
 
     /** An old one doesn't count, since the cluster that a backup came from may have forgotten it and sent it again. */
     public @Nullable Wait find(OperationRef ref, long nowMs) {
-        Wait wait = words.getOrDefault(ref, oldestFirst.get(ref));
+        Wait wait = words.getOrDefault(ref, awaitingWords.getOrDefault(ref, oldestFirst.get(ref)));
         return wait == null || wait.isStale(nowMs) ? null : wait;
     }
 
@@ -102,8 +116,8 @@ public final class SpoiledKeys implements Encodable {
 
     /** Writes those of some checkouts, for {@link #load}. */
     public void write(Predicate<String> owners, Encoder out) {
-        List<Map.Entry<OperationRef, Wait>> entries = Stream.concat(
-                        oldestFirst.entrySet().stream(), words.entrySet().stream())
+        List<Map.Entry<OperationRef, Wait>> entries = Stream.of(oldestFirst, words, awaitingWords)
+                .flatMap(table -> table.entrySet().stream())
                 .filter(entry -> owners.test(entry.getKey().owner()))
                 .toList();
         out.list(entries, (entry, to) -> {

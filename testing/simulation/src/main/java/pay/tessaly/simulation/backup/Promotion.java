@@ -10,6 +10,7 @@ import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
+import pay.tessaly.simulation.check.UnknownTransfers;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Timeline;
@@ -145,7 +146,13 @@ public final class Promotion extends RestoreScenario {
         Reply resumed = steps.resume("{\"unsent\": \"send\"}");
         String held = resumed.body().path("overstated").toString();
         Violation.unless(held.equals("[]"), "these sellers are held: %s", held);
-        expect(client.await("GET", STILL_OWED + "?wait=9", ""), "status", "paid");
+        if (UnknownTransfers.hasShortKeys(world)) {
+            // An earlier leader may have sent it under a key that is forgotten. The operator fails it, and the next run
+            // pays.
+            expect(client.await("GET", STILL_OWED + "?wait=59", ""), "status", "failed");
+        } else {
+            expect(client.await("GET", STILL_OWED + "?wait=9", ""), "status", "paid");
+        }
 
         client.await("PUT", "/v1/payout-runs/next", "{\"currency\": \"USD\"}");
         time.passMs(QUIET_MS);

@@ -28,6 +28,7 @@ public final class StuckCalls implements Scenario {
     public StuckCalls(World world) {
         this.world = world;
         client = world.client();
+        world.sendOperatorAway();
     }
 
     @Override
@@ -83,7 +84,7 @@ public final class StuckCalls implements Scenario {
         payOutIn("canary", "\"async\": 0");
         payOutIn("hidden", "\"error_500_after\": 1");
         world.time().passMs(120_000);
-        String reference = expectStuck("hidden", "gateway_search_behind");
+        String reference = expectStuck("hidden", "needs_operator");
         String succeeded =
                 "{\"reference\": \"" + reference + "\", \"outcome\": \"succeeded\", \"gateway_operation\": \"%s\"}";
         expectAnswer(succeeded.formatted("op_mistyped"), 422);

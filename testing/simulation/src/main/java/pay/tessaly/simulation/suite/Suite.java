@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.check.RetriesPauseAndEnd;
+import pay.tessaly.simulation.check.UnknownTransfers;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.NodeLogs;
 import pay.tessaly.simulation.world.Scenario;
@@ -89,6 +90,7 @@ public record Suite(
         RetriesPauseAndEnd.watch(world);
         beforeFounding.accept(world);
         world.found();
+        UnknownTransfers.watch(world);
         List<Scenario> parts = scenarios.apply(world);
         time.passMs(world.shape().faultyMs());
 

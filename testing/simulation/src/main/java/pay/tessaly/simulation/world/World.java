@@ -49,6 +49,7 @@ public final class World {
     private Handler webhooks = (_, respond) -> respond.accept(Response.NO_ANSWER);
     private final FeatureLevel build;
     private boolean healed;
+    private boolean hasOperator = true;
     private boolean watchesGateway;
     private boolean hasNewAccounts;
     private @Nullable GatewayProfile gatewayProfile;
@@ -119,6 +120,15 @@ public final class World {
 
     boolean watchesGateways() {
         return watchesGateway || gateways.size() > 1;
+    }
+
+    /** For a script that settles stuck payments itself. */
+    public void sendOperatorAway() {
+        hasOperator = false;
+    }
+
+    public boolean hasOperator() {
+        return hasOperator;
     }
 
     public boolean closesKeys() {

@@ -25,6 +25,19 @@ import tools.jackson.databind.node.ObjectNode;
 class AbsenceTest extends DoubtWorld {
     private static final String FAR_BEHIND = "\"search_lag_ms\": 100000";
     private static final String HIDDEN = "\"error_500_after\": 1";
+    private static final String LOST = "\"drop_request\": 1";
+
+    /** For ten seconds after its first use, a key is sent again with no search. */
+    private static final long BLIND_COPIES_MS = 11_000;
+
+    /** Returns how many payouts have been sent by then. */
+    private long loseCopiesUntilASearchIsNeeded(Runnable asking) {
+        weather(LOST);
+        asking.run();
+        time.passMs(BLIND_COPIES_MS);
+        calm();
+        return sent("/v1/payouts");
+    }
 
     private void payOutAndRefund() {
         payOut();
@@ -78,7 +91,7 @@ class AbsenceTest extends DoubtWorld {
 
     @Test
     void anUnknownRowOfAnotherAmountIsNotTakenForTheCalls() {
-        in("\"error_500_before\": 1", this::payOut);
+        in(LOST, this::payOut);
         String before = world.gateway().settlements();
         serveFeed(before
                 + "%d,fee_1,attempt_fee,%s:p:a:p:1,,USD,25,t\n"
@@ -100,7 +113,7 @@ class AbsenceTest extends DoubtWorld {
                                 before.lines().count(),
                                 world.placement().orElseThrow().clusterName()));
         time.passMs(20_000);
-        in("\"error_500_before\": 1", this::payOut);
+        loseCopiesUntilASearchIsNeeded(this::payOut);
         time.passMs(70_000);
 
         assertThat(status(PAYOUT)).isEqualTo("paid");
@@ -114,9 +127,9 @@ class AbsenceTest extends DoubtWorld {
         time.passMs(3000);
         serveFeedWith("op_none,payout,%s:p:z:none:1,,USD,25,t");
         time.passMs(5000);
-        in("\"error_500_before\": 1", this::payOut);
-        time.passMs(80_000);
-        assertThat(sent("/v1/payouts")).as("while the search misses the refund").isEqualTo(1);
+        long copies = loseCopiesUntilASearchIsNeeded(this::payOut);
+        time.passMs(80_000 - BLIND_COPIES_MS);
+        assertThat(sent("/v1/payouts")).as("while the search misses the refund").isEqualTo(copies);
 
         time.passMs(25_000);
         expectEachOnce();
@@ -149,7 +162,7 @@ class AbsenceTest extends DoubtWorld {
     @ParameterizedTest
     @ValueSource(strings = {"100", "0.25"})
     void aRowOfTheGatewaysOwnTypeAndIdHoldsNoPayoutUp(String amount) {
-        in("\"error_500_before\": 1", this::payOut);
+        in(LOST, this::payOut);
         serveFeedWith("try_1,attempt,%s:p:a:p:1,,USD," + amount + ",t");
         time.passMs(59_000);
 
@@ -191,16 +204,20 @@ class AbsenceTest extends DoubtWorld {
         declare(new GatewayProfile(30_000, 20_000, true, true));
         time.passMs(100_000);
         breach(FAR_BEHIND);
-        answer(request -> request.target().equals("/v1/refunds"), STORED_ERROR);
+        answer(request -> request.target().equals("/v1/refunds"), Response.NO_ANSWER);
         refund(REFUND);
-        time.passMs(100);
-        heal();
+        long copies = 0;
         for (int number = 0; number < 80; number++) {
+            // Until the first sale is older than the search may lag, nothing shows that it is behind.
+            if (number == 40) {
+                copies = sent("/v1/refunds");
+                heal();
+            }
             order(CHECKOUT + number, "tok");
             time.passMs(1000);
         }
 
-        assertThat(sent("/v1/refunds")).as("while the search misses the sales").isEqualTo(1);
+        assertThat(sent("/v1/refunds")).as("while the search misses the sales").isEqualTo(copies);
     }
 
     /** @param cells those after the seq, with a place for the cluster's name */
@@ -240,17 +257,17 @@ class AbsenceTest extends DoubtWorld {
     void aNewLeaderTestsTheSearchWithTheFeedsLastRow(int stray404s) {
         time.passMs(100_000);
         breach(FAR_BEHIND);
-        answer(request -> request.target().equals("/v1/payouts"), STORED_ERROR);
+        answer(request -> request.target().equals("/v1/payouts"), Response.NO_ANSWER);
         payOut();
         time.passMs(1000);
-        heal();
         refund(REFUND);
         time.passMs(3000);
         crashLeaders();
+        long copies = sent("/v1/payouts");
         int[] reads = {0};
         answer(request -> request.target().startsWith("/v1/operations/") && reads[0]++ < stray404s, json(404, "{}"));
         time.passMs(80_000);
-        assertThat(sent("/v1/payouts")).as("while the search misses the refund").isEqualTo(1);
+        assertThat(sent("/v1/payouts")).as("while the search misses the refund").isEqualTo(copies);
 
         time.passMs(25_000);
         expectEachOnce();

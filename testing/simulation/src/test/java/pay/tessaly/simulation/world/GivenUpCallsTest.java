@@ -37,15 +37,19 @@ class GivenUpCallsTest extends DoubtWorld {
     }
 
     @Test
-    void theProofAfterAStoredErrorGoesOnAcrossASplit() {
+    void theWaitAfterAStoredErrorGoesOnAcrossASplitAndACrash() {
         List<String> refunds = refundsThatGet(STORED_ERROR);
         time.passMs(20_000);
         split();
         time.passMs(13_000);
         heal();
-        time.passMs(12_000);
+        time.passMs(700_000);
+        crashLeaders();
+        time.passMs(60_000);
 
-        assertThat(refunds).extracting(this::status).containsOnly("succeeded");
+        assertThat(world.client().get("/v1/stuck-transfers").findValuesAsString("cause"))
+                .hasSameSizeAs(refunds)
+                .containsOnly("needs_operator");
         assertThat(sent("/v1/refunds")).isEqualTo(2L * refunds.size());
     }
 
@@ -174,12 +178,15 @@ class GivenUpCallsTest extends DoubtWorld {
     }
 
     @Test
-    @ExpectedToFail(value = "stored-500-after-slow-start-is-late", withExceptions = AssertionError.class)
-    void aStoredErrorThatIsFirstHeardHalfAMinuteAfterARestartEndsInTime() {
+    void aStoredErrorThatIsFirstHeardHalfAMinuteAfterARestartIsListedInTime() {
         loseAStoredErrorInALongCrash();
         time.passMs(32_000);
 
-        assertThat(status(PAYOUT)).isEqualTo("paid");
+        assertThat(world.client().get("/v1/stuck-transfers").findValuesAsString("cause"))
+                .containsExactly("needs_operator");
+        settleAsFailed("p:a:p:1");
+        time.passMs(40_000);
+        assertThat(status(PAYOUT)).isEqualTo("failed");
     }
 
     /** The nodes see just what they see in that one, until a minute after the first request. */

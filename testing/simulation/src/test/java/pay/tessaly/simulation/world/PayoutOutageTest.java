@@ -11,6 +11,7 @@ import pay.tessaly.engine.json.Json;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.http.Request;
 import pay.tessaly.simulation.fault.Probe;
+import tools.jackson.databind.JsonNode;
 
 /** The gateway's payout service is down, and the rest of it is well. */
 class PayoutOutageTest extends DoubtWorld {
@@ -37,7 +38,11 @@ class PayoutOutageTest extends DoubtWorld {
 
         time.passMs(backAtMs + 60_000 - time.nowMs());
 
-        assertThat(made(OperationType.PAYOUT)).hasSize(PAYOUTS);
+        assertThat(firstKeys).hasSize(PAYOUTS);
+        assertThat(made(OperationType.PAYOUT)).isEmpty();
+        JsonNode stuck = world.client().get("/v1/stuck-transfers?limit=500");
+        assertThat(stuck.path("total").asInt()).isEqualTo(PAYOUTS);
+        assertThat(stuck.findValuesAsString("cause")).containsOnly("needs_operator");
     }
 
     @Test

@@ -99,7 +99,7 @@ class StatedClosingTest extends DoubtWorld {
         in("\"error_500_before\": 1", this::payOut);
         time.passMs(59_000);
 
-        assertThat(status(PAYOUT)).isEqualTo("paid");
+        assertThat(status(PAYOUT)).isEqualTo("pending");
         assertThat(sent(HttpGateway.CLOSE_PATH)).isZero();
     }
 }

@@ -1,0 +1,174 @@
+package pay.tessaly.simulation.check;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.recovery.Era;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+import pay.tessaly.simulation.world.CardGateway;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.World;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Watches the refunds and payouts at one gateway whose outcome a node doesn't know. None may get a second key unless its first
+ * is closed, and no key may be sent after its lifetime. Every suite has this check.
+ *
+ * <p>It also plays the operator, but only where the rules call for one: the gateway closes no keys, and a key has stored an
+ * error or is too short-lived to be sent again. Any other payment that waits for an operator misses its minute.
+ */
+public final class UnknownTransfers implements CardGateway.Exchanges {
+    private static final String SEARCH = "/v1/operations?reference=";
+    private static final long LOOK_EVERY_MS = 2000;
+
+    /** A new leader allows an hour for the error of its clock, and sends a key only in the first half of its life. */
+    private static final long SHORT_KEY_TTL_MS = 2 * 3_600_000;
+
+    private record FirstCopy(String key, byte[] body, long sentMs) {}
+
+    private final World world;
+    private final Timeline time;
+    private final CardGateway gateway;
+
+    // All by reference.
+    private final Map<String, FirstCopy> mayHaveRun = new HashMap<>();
+    private final Set<String> spoiled = new HashSet<>();
+    private final Set<String> settled = new HashSet<>();
+
+    private long nextLookMs;
+
+    private UnknownTransfers(World world, CardGateway gateway) {
+        this.world = world;
+        this.gateway = gateway;
+        time = world.time();
+    }
+
+    public static void watch(World world) {
+        world.gateways().forEach(gateway -> gateway.onExchange(new UnknownTransfers(world, gateway)));
+    }
+
+    public static boolean hasShortKeys(World world) {
+        return world.shape().keyTtlMs() <= SHORT_KEY_TTL_MS;
+    }
+
+    @Override
+    public void asked(Machine caller, Request request) {
+        if (request.target().startsWith(SEARCH)) {
+            if (mayNeedOperator(request.target().substring(SEARCH.length())) && time.nowMs() >= nextLookMs) {
+                nextLookMs = time.nowMs() + LOOK_EVERY_MS;
+                time.afterMs(LOOK_EVERY_MS, this::look);
+            }
+        } else if (isTransfer(request) && !world.closesKeys()) {
+            checkKey(caller, request);
+        }
+    }
+
+    private void checkKey(Machine caller, Request request) {
+        String reference = referenceOf(request);
+        FirstCopy first = mayHaveRun.get(reference);
+        // A second reversal of a whole capture is declined, and a restored cluster can't know what the lost one sent.
+        if (first == null
+                || kindOf(reference).equals("x")
+                || !Arrays.equals(first.body, request.body())
+                || wasRestored()) {
+            return;
+        }
+        if (!first.key.equals(keyOf(request))) {
+            time.fail(caller + " gives " + reference + " a new key, though its first isn't closed", null);
+        } else if (time.nowMs() - first.sentMs > world.shape().keyTtlMs()) {
+            time.fail(caller + " sends " + first.key + " after its lifetime", null);
+        }
+    }
+
+    private boolean wasRestored() {
+        return world.placement()
+                .filter(placement -> !Era.of(placement).isEmpty())
+                .isPresent();
+    }
+
+    @Override
+    public void answered(Machine caller, Request request, Response response) {
+        if (isTransfer(request) && (response.status() == 0 || response.status() == 500)) {
+            String reference = referenceOf(request);
+            mayHaveRun.putIfAbsent(reference, new FirstCopy(keyOf(request), request.body(), time.nowMs()));
+            if (response.status() == 500) {
+                spoiled.add(reference);
+            }
+        }
+    }
+
+    private boolean mayNeedOperator(String reference) {
+        return world.hasOperator()
+                && !world.closesKeys()
+                && !settled.contains(reference)
+                && List.of("p", "r", "x").contains(kindOf(reference))
+                && (spoiled.contains(reference) || hasShortKeys(world));
+    }
+
+    private void look() {
+        for (String list : List.of("transfers", "checkouts")) {
+            world.client().call("GET", "/v1/stuck-" + list + "?for_s=0&limit=500", "", reply -> {
+                for (JsonNode waiting : reply.body().findValues("waiting")) {
+                    if (waiting.path("cause").asString("").equals("needs_operator")) {
+                        waiting.path("references").forEach(reference -> settle(reference.asString()));
+                    }
+                }
+            });
+        }
+    }
+
+    /** The operator has asked the gateway's staff. */
+    private void settle(String reference) {
+        if (!mayNeedOperator(reference)
+                || (world.gateways().size() > 1 && !mayHaveRun.containsKey(reference) && gateway != world.gateway())
+                || world.gateways().stream()
+                        .flatMap(each -> each.operations().stream())
+                        .anyMatch(operation -> isOf(reference, operation))) {
+            return;
+        }
+        String word = "{\"reference\": \"%s\", \"outcome\": \"failed\"}".formatted(reference);
+        world.client().call("POST", "/v1/stuck-calls/settle", word, reply -> {
+            if (reply.isSuccess() && settled.add(reference)) {
+                time.count("payments that an operator failed", 1);
+            }
+        });
+    }
+
+    private static boolean isOf(String reference, OperationRecord operation) {
+        String[] parts = reference.split(":", -1);
+        return parts[1].equals("p")
+                ? parts[2].equals(operation.seller()) && parts[3].equals(operation.payout())
+                : operation.type() == OperationType.REFUND
+                        && parts[2].equals(operation.checkout())
+                        && (parts[1].equals("r")
+                                ? parts[3].equals(operation.refund())
+                                : operation.refund() == null
+                                        && parts[3].equals(operation.seller())
+                                        && !operation.issuerDeclined());
+    }
+
+    private static boolean isTransfer(Request request) {
+        return request.target().equals("/v1/refunds") || request.target().equals("/v1/payouts");
+    }
+
+    private static String referenceOf(Request request) {
+        return Json.MAPPER.readTree(request.body()).path("reference").asString();
+    }
+
+    private static String kindOf(String reference) {
+        String[] parts = reference.split(":", -1);
+        return parts.length > 4 ? parts[1] : "";
+    }
+
+    private static String keyOf(Request request) {
+        return String.valueOf(request.headers().get("idempotency-key"));
+    }
+}
