@@ -9,6 +9,7 @@ import java.util.Set;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.recovery.Era;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
@@ -23,11 +24,12 @@ import tools.jackson.databind.JsonNode;
  * is closed, and no key may be sent after its lifetime. Every suite has this check.
  *
  * <p>It also plays the operator, but only where the rules call for one: the gateway closes no keys, and a key has stored an
- * error or is too short-lived to be sent again. Any other payment that waits for an operator misses its minute.
+ * error, is too short-lived to be sent again, or is for an amount that a late fact has changed. Any other payment that waits for an operator misses its minute.
  */
 public final class UnknownTransfers implements CardGateway.Exchanges {
     private static final String SEARCH = "/v1/operations?reference=";
     private static final long LOOK_EVERY_MS = 2000;
+    private static final long LONG_SEARCH_MS = 10_000;
 
     /** A new leader allows an hour for the error of its clock, and sends a key only in the first half of its life. */
     private static final long SHORT_KEY_TTL_MS = 2 * 3_600_000;
@@ -40,6 +42,8 @@ public final class UnknownTransfers implements CardGateway.Exchanges {
 
     // All by reference.
     private final Map<String, FirstCopy> mayHaveRun = new HashMap<>();
+    private final Map<String, Long> firstSentUs = new HashMap<>();
+    private final Map<String, Long> firstSearchedMs = new HashMap<>();
     private final Set<String> spoiled = new HashSet<>();
     private final Set<String> settled = new HashSet<>();
 
@@ -62,12 +66,23 @@ public final class UnknownTransfers implements CardGateway.Exchanges {
     @Override
     public void asked(Machine caller, Request request) {
         if (request.target().startsWith(SEARCH)) {
-            if (mayNeedOperator(request.target().substring(SEARCH.length())) && time.nowMs() >= nextLookMs) {
-                nextLookMs = time.nowMs() + LOOK_EVERY_MS;
-                time.afterMs(LOOK_EVERY_MS, this::look);
-            }
+            onSearch(request.target().substring(SEARCH.length()));
         } else if (isTransfer(request) && !world.closesKeys()) {
+            firstSentUs.putIfAbsent(referenceOf(request), gateway.nowUs());
             checkKey(caller, request);
+        }
+    }
+
+    /** A call that waits for an operator goes on searching, so no list need be read before that. */
+    private void onSearch(String reference) {
+        if (!world.hasOperator() || world.closesKeys() || !List.of("p", "r", "x").contains(kindOf(reference))) {
+            return;
+        }
+        long sinceMs = firstSearchedMs.computeIfAbsent(reference, _ -> time.nowMs());
+        boolean isSuspect = spoiled.contains(reference) || hasShortKeys(world) || time.nowMs() - sinceMs > LONG_SEARCH_MS;
+        if (isSuspect && !settled.contains(reference) && time.nowMs() >= nextLookMs) {
+            nextLookMs = time.nowMs() + LOOK_EVERY_MS;
+            time.afterMs(LOOK_EVERY_MS, this::look);
         }
     }
 
@@ -106,11 +121,20 @@ public final class UnknownTransfers implements CardGateway.Exchanges {
     }
 
     private boolean mayNeedOperator(String reference) {
-        return world.hasOperator()
-                && !world.closesKeys()
-                && !settled.contains(reference)
-                && List.of("p", "r", "x").contains(kindOf(reference))
-                && (spoiled.contains(reference) || hasShortKeys(world));
+        return spoiled.contains(reference) || hasShortKeys(world) || wasOvertaken(reference);
+    }
+
+    /** Whether a chargeback or a late failure has changed what a refund or reversal of its checkout should return. */
+    private boolean wasOvertaken(String reference) {
+        List<OperationRecord> operations = gateway.operations();
+        List<OperationRecord> captures = operations.stream()
+                .filter(each -> each.type() == OperationType.CAPTURE && reference.contains(':' + each.checkout() + ':'))
+                .toList();
+        return captures.stream()
+                .anyMatch(capture -> capture.status() == OperationStatus.DECLINED
+                        || operations.stream()
+                                .anyMatch(each -> each.type() == OperationType.CHARGEBACK
+                                        && capture.id().equals(each.parent())));
     }
 
     private void look() {
@@ -127,11 +151,10 @@ public final class UnknownTransfers implements CardGateway.Exchanges {
 
     /** The operator has asked the gateway's staff. */
     private void settle(String reference) {
-        if (!mayNeedOperator(reference)
-                || (world.gateways().size() > 1 && !mayHaveRun.containsKey(reference) && gateway != world.gateway())
-                || world.gateways().stream()
-                        .flatMap(each -> each.operations().stream())
-                        .anyMatch(operation -> isOf(reference, operation))) {
+        if (!firstSearchedMs.containsKey(reference)
+                || settled.contains(reference)
+                || !mayNeedOperator(reference)
+                || hasMadeSomething(reference)) {
             return;
         }
         String word = "{\"reference\": \"%s\", \"outcome\": \"failed\"}".formatted(reference);
@@ -140,6 +163,12 @@ public final class UnknownTransfers implements CardGateway.Exchanges {
                 time.count("payments that an operator failed", 1);
             }
         });
+    }
+
+    /** The record names no attempt, so an earlier attempt's reversal is told apart by its time. */
+    private boolean hasMadeSomething(String reference) {
+        long sentUs = firstSentUs.getOrDefault(reference, Long.MAX_VALUE);
+        return gateway.operations().stream().anyMatch(each -> each.createdUs() >= sentUs && isOf(reference, each));
     }
 
     private static boolean isOf(String reference, OperationRecord operation) {
@@ -151,8 +180,7 @@ public final class UnknownTransfers implements CardGateway.Exchanges {
                         && (parts[1].equals("r")
                                 ? parts[3].equals(operation.refund())
                                 : operation.refund() == null
-                                        && parts[3].equals(operation.seller())
-                                        && !operation.issuerDeclined());
+                                        && parts[3].equals(operation.seller()));
     }
 
     private static boolean isTransfer(Request request) {
