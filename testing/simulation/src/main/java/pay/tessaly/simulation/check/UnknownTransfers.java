@@ -75,11 +75,14 @@ public final class UnknownTransfers implements CardGateway.Exchanges {
 
     /** A call that waits for an operator goes on searching, so no list need be read before that. */
     private void onSearch(String reference) {
-        if (!world.hasOperator() || world.closesKeys() || !List.of("p", "r", "x").contains(kindOf(reference))) {
+        if (!world.hasOperator()
+                || world.closesKeys()
+                || !List.of("p", "r", "x").contains(kindOf(reference))) {
             return;
         }
         long sinceMs = firstSearchedMs.computeIfAbsent(reference, _ -> time.nowMs());
-        boolean isSuspect = spoiled.contains(reference) || hasShortKeys(world) || time.nowMs() - sinceMs > LONG_SEARCH_MS;
+        boolean isSuspect =
+                spoiled.contains(reference) || hasShortKeys(world) || time.nowMs() - sinceMs > LONG_SEARCH_MS;
         if (isSuspect && !settled.contains(reference) && time.nowMs() >= nextLookMs) {
             nextLookMs = time.nowMs() + LOOK_EVERY_MS;
             time.afterMs(LOOK_EVERY_MS, this::look);
@@ -179,8 +182,7 @@ public final class UnknownTransfers implements CardGateway.Exchanges {
                         && parts[2].equals(operation.checkout())
                         && (parts[1].equals("r")
                                 ? parts[3].equals(operation.refund())
-                                : operation.refund() == null
-                                        && parts[3].equals(operation.seller()));
+                                : operation.refund() == null && parts[3].equals(operation.seller()));
     }
 
     private static boolean isTransfer(Request request) {

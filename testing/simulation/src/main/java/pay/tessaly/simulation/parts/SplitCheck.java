@@ -40,7 +40,9 @@ final class SplitCheck {
         gift.before.requireKept(
                 gift.slice::contains, Contents.of(child), String.join("", parked.values()), "in the child of a split");
         gift.records.forEach((key, record) -> {
+            // The audit log stays with the parent, though an operator's word in it names a payment.
             if (!parked.containsKey(key)
+                    && !key.startsWith("!filed:call.settled")
                     && Contents.mentions(key + record.value()).keySet().stream().anyMatch(gift.slice::contains)) {
                 ShardHistory.Item copy = history.find(key);
                 Violation.unless(

@@ -21,6 +21,7 @@ public record DeclaredProfile(World world) implements Scenario {
 
     @Override
     public void inspect() {
+        world.sendOperatorAway();
         Machine told = world.time().any(world.machines());
         restart(told, new GatewayProfile(30_000, 2000, false, false));
         world.time().passMs(3000);

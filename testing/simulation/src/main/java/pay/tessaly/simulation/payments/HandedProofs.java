@@ -1,6 +1,6 @@
 package pay.tessaly.simulation.payments;
 
-import java.util.List;
+import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
@@ -9,13 +9,16 @@ import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
 
-/** A payout meets a stored error, and its leader is restarted during the proof. That must neither start again nor end early. */
+/**
+ * A capture meets a stored error at a gateway where only the search can show it, and its leader is restarted during the proof.
+ * That must neither start again nor end early.
+ */
 public final class HandedProofs implements Scenario {
-    private static final String PAYOUT = "/v1/sellers/a/payouts/p";
+    private static final String HOLD = "/v1/checkouts/hold";
     private static final Weather CALM = Weather.parse("{\"lose_callback\": 1}");
 
     /** The proof takes 34 s, and each of the two hand-overs may add 4 s for a canary. */
-    private static final long PAID_WITHIN_MS = 45_000;
+    private static final long DONE_WITHIN_MS = 45_000;
 
     private static final long MARGIN_MS = 30_000;
 
@@ -23,10 +26,16 @@ public final class HandedProofs implements Scenario {
 
     public HandedProofs(World world) {
         this.world = world;
+        world.sendOperatorAway();
+    }
+
+    /** Before the founding. */
+    public static void listNoCaptures(World world) {
+        world.declare(new GatewayProfile(30_000, 2000, false, true));
     }
 
     /** From now on. The feed shows an operation that has succeeded, so no double payment would tell that a proof was cut short. */
-    static void expectTheMargin(World world) {
+    private static void expectTheMargin(World world) {
         long soonestMs = world.time().nowMs() + MARGIN_MS;
         world.gateway().onCall((caller, request) -> {
             String key = request.headers().get("idempotency-key");
@@ -36,31 +45,49 @@ public final class HandedProofs implements Scenario {
         });
     }
 
-    @Override
-    public void inspect() {
+    /**
+     * Makes a sale and a hold, and captures the hold behind a search that lags 30 s. Returns whether its stored error hides an operation.
+     *
+     * @param others further requests, which meet the same error
+     */
+    static boolean captureWithStoredError(World world, Runnable others) {
         world.gateway().setWeather(CALM);
-        world.client().await("PUT", "/v1/checkouts/sale?wait=5", """
-                {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "a", "amount": 1000}]}""");
+        String order = """
+                {"shopper": "u", "currency": "USD", "payment_method": "tok", "capture": "%s", "legs": [{"seller": "a", "amount": 1000}]}""";
+        world.client().await("PUT", "/v1/checkouts/sale?wait=5", order.formatted("automatic"));
+        world.client().await("PUT", HOLD + "?wait=5&until=authorized", order.formatted("manual"));
         // A sale that the search still misses would hold the proof back by itself.
         world.time().passMs(30_000);
         world.gateway().control("PUT", "/sim/breaches", "{\"search_lag_ms\": 30000}");
-        String error = world.time().any(List.of("error_500_before", "error_500_after"));
+        boolean hides = world.time().chance(0.5);
+        String error = hides ? "error_500_after" : "error_500_before";
         world.gateway().setWeather(Weather.parse("{\"lose_callback\": 1, \"" + error + "\": 1}"));
-        long startMs = world.time().nowMs();
         expectTheMargin(world);
-        world.client().await("PUT", PAYOUT, "{\"currency\": \"USD\", \"amount\": 100}");
+        world.client().await("POST", HOLD + "/capture", "");
+        others.run();
         world.time().passMs(100);
         world.gateway().setWeather(CALM);
+        return hides;
+    }
+
+    static void expectOneCapture(World world) {
+        String status = world.client().get(HOLD).path("status").asString();
+        Violation.unless(status.equals("completed"), "the checkout is still %s", status);
+        long captures = world.gateway().operations().stream()
+                .filter(each -> each.type() == OperationType.CAPTURE && "hold".equals(each.checkout()))
+                .count();
+        Violation.unless(captures == 1, "the gateway has %s captures", captures);
+    }
+
+    @Override
+    public void inspect() {
+        captureWithStoredError(world, () -> {});
+        long doneMs = world.time().nowMs() - 100 + DONE_WITHIN_MS;
 
         world.time().passMs(world.time().between(1000, 25_000));
-        Restarts.ofLeader(world, ShardKinds.LEDGER, "a");
-        world.time().passMs(startMs + PAID_WITHIN_MS - world.time().nowMs());
+        Restarts.ofLeader(world, ShardKinds.CHECKOUT, "hold");
+        world.time().passMs(doneMs - world.time().nowMs());
 
-        String status = world.client().get(PAYOUT).path("status").asString();
-        Violation.unless(status.equals("paid"), "the payout is still %s", status);
-        long paid = world.gateway().operations().stream()
-                .filter(each -> each.type() == OperationType.PAYOUT)
-                .count();
-        Violation.unless(paid == 1, "the gateway paid %s times", paid);
+        expectOneCapture(world);
     }
 }

@@ -47,7 +47,9 @@ public final class GatewaySuites {
                                                 .withShards(1, 1)
                                                 .withKeyTtlMs(DAY_MS)
                                                 .withFaultyMs(1),
-                                        world -> List.of(new HandedProofs(world))),
+                                        world -> List.of(new HandedProofs(world)),
+                                        FeatureLevel.LATEST,
+                                        HandedProofs::listNoCaptures),
                                 6),
                         new Listed(
                                 new Suite(
@@ -56,7 +58,9 @@ public final class GatewaySuites {
                                                 .withShards(1, 1)
                                                 .withKeyTtlMs(600_000)
                                                 .withFaultyMs(1),
-                                        world -> List.of(new HandedProofs(world))),
+                                        world -> List.of(new HandedProofs(world)),
+                                        FeatureLevel.LATEST,
+                                        HandedProofs::listNoCaptures),
                                 3),
                         new Listed(
                                 new Suite(
@@ -65,7 +69,9 @@ public final class GatewaySuites {
                                                 .withShards(1, 1)
                                                 .withKeyTtlMs(DAY_MS)
                                                 .withFaultyMs(1),
-                                        world -> List.of(new CrashedProofs(world))),
+                                        world -> List.of(new CrashedProofs(world)),
+                                        FeatureLevel.LATEST,
+                                        HandedProofs::listNoCaptures),
                                 6),
                         new Listed(
                                 new Suite(

@@ -29,11 +29,13 @@ class RejectedAfterRestoreTest {
     void aNewRefundAndPayoutFailBeforeTheRestoreIsFinished(boolean leadersCrash) {
         shop.sell("c", "a", "b");
         shop.backUp();
+        shop.world.gateway().showClosing();
         restore(false);
         shop.world
                 .gateway()
-                .intercept(request ->
-                        request.method().equals("POST") ? new Response(422, Headers.JSON, new byte[0]) : null);
+                .intercept(request -> request.target().matches("/v1/(refunds|payouts)")
+                        ? new Response(422, Headers.JSON, new byte[0])
+                        : null);
         shop.payOut("a", "p", 0);
         shop.refund("c", "b", 100);
         shop.world.time().passMs(15_000);
@@ -121,6 +123,7 @@ class RejectedAfterRestoreTest {
         shop.world.gateway().setWeather(Weather.parse("{\"error_500_before\": 1}"));
         shop.refund("c", "a", 100);
         shop.world.time().passMs(failingS * 1000L);
+        shop.world.gateway().showClosing();
         restore(isFinished);
         shop.world.client().claimAllAreNew();
         shop.refund("c", "a", 100);
@@ -129,6 +132,22 @@ class RejectedAfterRestoreTest {
         assertThat(shop.refund("c", "a", 100).text("status")).isEqualTo("succeeded");
         assertThat(shop.made(OperationType.REFUND)).hasSize(1);
         shop.assertBooksAgree();
+    }
+
+    @Test
+    void itWaitsForAnOperatorIfTheGatewayClosesNoKeys() {
+        shop.sell("c", "a");
+        shop.backUp();
+        shop.world.gateway().setWeather(Weather.parse("{\"error_500_before\": 1}"));
+        shop.refund("c", "a", 100);
+        restore(true);
+        shop.world.client().claimAllAreNew();
+        shop.refund("c", "a", 100);
+        shop.world.time().passMs(59_000);
+
+        assertThat(shop.call("GET", "/v1/stuck-transfers", "").body().findValuesAsString("cause"))
+                .containsExactly("needs_operator");
+        assertThat(shop.made(OperationType.REFUND)).isEmpty();
     }
 
     @Test
@@ -144,6 +163,7 @@ class RejectedAfterRestoreTest {
             }
         });
         shop.refund("c", "a", 100);
+        shop.world.gateway().showClosing();
         restore(false);
         shop.world.client().claimAllAreNew();
         shop.refund("c", "a", 100);
@@ -158,6 +178,7 @@ class RejectedAfterRestoreTest {
     void aRefundThatIsRejectedUnderAnyKeyFailsWithinTheMinute(boolean isFinished) {
         shop.sell("c", "a");
         shop.backUp();
+        shop.world.gateway().showClosing();
         restore(isFinished);
         shop.refuse("/v1/refunds", 422);
         shop.refund("c", "a", 100);

@@ -27,16 +27,24 @@ class AbsenceTest extends DoubtWorld {
     private static final String HIDDEN = "\"error_500_after\": 1";
     private static final String LOST = "\"drop_request\": 1";
 
-    /** For ten seconds after its first use, a key is sent again with no search. */
-    private static final long BLIND_COPIES_MS = 11_000;
+    /** Of all calls that move money, only such a capture gets a new key after an empty search. */
+    private void holdWhereOnlyTheSearchShowsCaptures() {
+        declare(new GatewayProfile(30_000, 2000, false, true));
+        world.client().await("PUT", CHECKOUT + "?wait=5&until=authorized", """
+                {"shopper": "u", "currency": "USD", "payment_method": "tok", "capture": "manual",
+                 "legs": [{"seller": "a", "amount": 1000}]}""");
+        time.passMs(100_000);
+    }
 
-    /** Returns how many payouts have been sent by then. */
-    private long loseCopiesUntilASearchIsNeeded(Runnable asking) {
-        weather(LOST);
-        asking.run();
-        time.passMs(BLIND_COPIES_MS);
-        calm();
-        return sent("/v1/payouts");
+    private void capture() {
+        world.client().await("POST", CHECKOUT + "/capture", "");
+    }
+
+    private void expectOneCapture() {
+        assertThat(status(CHECKOUT)).isEqualTo("completed");
+        assertThat(made(CAPTURE))
+                .filteredOn(each -> "order".equals(each.checkout()))
+                .hasSize(1);
     }
 
     private void payOutAndRefund() {
@@ -106,33 +114,31 @@ class AbsenceTest extends DoubtWorld {
 
     @Test
     void aRowOfNoOperationHoldsNoProofUp() {
-        String before = world.gateway().settlements();
-        serveFeed(before
-                + "%d,op_none,payout,%s:p:z:none:1,,USD,25,t\n"
-                        .formatted(
-                                before.lines().count(),
-                                world.placement().orElseThrow().clusterName()));
+        holdWhereOnlyTheSearchShowsCaptures();
+        serveFeedWith("op_none,payout,%s:p:z:none:1,,USD,25,t");
         time.passMs(20_000);
-        loseCopiesUntilASearchIsNeeded(this::payOut);
+        in("\"error_500_before\": 1", this::capture);
         time.passMs(70_000);
 
-        assertThat(status(PAYOUT)).isEqualTo("paid");
+        assertThat(status(CHECKOUT)).isEqualTo("completed");
     }
 
     @Test
     void theRowBeforeItStillTestsTheSearch() {
-        time.passMs(100_000);
+        holdWhereOnlyTheSearchShowsCaptures();
         breach(FAR_BEHIND);
         refund(REFUND);
         time.passMs(3000);
         serveFeedWith("op_none,payout,%s:p:z:none:1,,USD,25,t");
         time.passMs(5000);
-        long copies = loseCopiesUntilASearchIsNeeded(this::payOut);
-        time.passMs(80_000 - BLIND_COPIES_MS);
-        assertThat(sent("/v1/payouts")).as("while the search misses the refund").isEqualTo(copies);
+        in("\"error_500_before\": 1", this::capture);
+        time.passMs(80_000);
+        assertThat(sent("/v1/captures"))
+                .as("while the search misses the refund")
+                .isEqualTo(1);
 
         time.passMs(25_000);
-        expectEachOnce();
+        expectOneCapture();
     }
 
     @ParameterizedTest
@@ -202,22 +208,18 @@ class AbsenceTest extends DoubtWorld {
     @Test
     void aSearchThatMayLagLongIsTestedOnABusyShardToo() {
         declare(new GatewayProfile(30_000, 20_000, true, true));
-        time.passMs(100_000);
+        holdWhereOnlyTheSearchShowsCaptures();
         breach(FAR_BEHIND);
-        answer(request -> request.target().equals("/v1/refunds"), Response.NO_ANSWER);
-        refund(REFUND);
-        long copies = 0;
+        answer(request -> request.target().equals("/v1/captures"), STORED_ERROR);
+        capture();
+        time.passMs(100);
+        heal();
         for (int number = 0; number < 80; number++) {
-            // Until the first sale is older than the search may lag, nothing shows that it is behind.
-            if (number == 40) {
-                copies = sent("/v1/refunds");
-                heal();
-            }
             order(CHECKOUT + number, "tok");
             time.passMs(1000);
         }
 
-        assertThat(sent("/v1/refunds")).as("while the search misses the sales").isEqualTo(copies);
+        assertThat(status(CHECKOUT)).as("while the search misses the sales").isEqualTo("authorized");
     }
 
     /** @param cells those after the seq, with a place for the cluster's name */
@@ -255,22 +257,24 @@ class AbsenceTest extends DoubtWorld {
     @ParameterizedTest
     @ValueSource(ints = {0, 1})
     void aNewLeaderTestsTheSearchWithTheFeedsLastRow(int stray404s) {
-        time.passMs(100_000);
+        holdWhereOnlyTheSearchShowsCaptures();
         breach(FAR_BEHIND);
-        answer(request -> request.target().equals("/v1/payouts"), Response.NO_ANSWER);
-        payOut();
+        answer(request -> request.target().equals("/v1/captures"), STORED_ERROR);
+        capture();
         time.passMs(1000);
+        heal();
         refund(REFUND);
         time.passMs(3000);
         crashLeaders();
-        long copies = sent("/v1/payouts");
         int[] reads = {0};
         answer(request -> request.target().startsWith("/v1/operations/") && reads[0]++ < stray404s, json(404, "{}"));
         time.passMs(80_000);
-        assertThat(sent("/v1/payouts")).as("while the search misses the refund").isEqualTo(copies);
+        assertThat(sent("/v1/captures"))
+                .as("while the search misses the refund")
+                .isEqualTo(1);
 
         time.passMs(25_000);
-        expectEachOnce();
+        expectOneCapture();
     }
 
     @Test
