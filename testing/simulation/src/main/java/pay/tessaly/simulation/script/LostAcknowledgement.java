@@ -51,7 +51,7 @@ public final class LostAcknowledgement implements Scenario {
         boolean wasShown = first.stream().anyMatch(reply -> reply.text("status").equals("completed"));
         Violation.unless(wasShown || cutEarly, "a healthy cluster didn't complete the checkout");
 
-        stage.keepInformed(_ -> false);
+        stage.silenceOtherShards();
         stage.letThrough(each -> !each.involves(leader));
         stage.passMs(4000);
         List<Reply> later = new ArrayList<>();

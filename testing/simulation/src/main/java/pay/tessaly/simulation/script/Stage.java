@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -32,7 +33,7 @@ final class Stage {
     private final List<PeerMessage> sent = new ArrayList<>();
     private final Map<Integer, Node> leaderOfTerm = new HashMap<>();
     private Predicate<PeerMessage> passes = _ -> true;
-    private Predicate<Machine> hearsOthers = _ -> true;
+    private BiPredicate<Machine, Message> hearsOthers = (_, _) -> true;
 
     Stage(World world) {
         this.world = world;
@@ -69,7 +70,7 @@ final class Stage {
                 if (!passing) {
                     continue;
                 }
-            } else if (!hearsOthers.test(to)) {
+            } else if (!hearsOthers.test(to, message)) {
                 continue;
             }
             kept.raw(bytes, 0, bytes.length);
@@ -95,7 +96,12 @@ final class Stage {
 
     /** From now on, only these machines get any messages but those between the replicas. */
     void keepInformed(Predicate<Machine> which) {
-        hearsOthers = which;
+        hearsOthers = (to, _) -> which.test(to);
+    }
+
+    /** From now on, no other shard can be reached. The nodes still answer pings, so none counts as cut off and refuses its clients. */
+    void silenceOtherShards() {
+        hearsOthers = (_, message) -> message.type() == Message.Type.GOSSIP;
     }
 
     /** Lets time pass until such a message is sent. */
