@@ -5,6 +5,7 @@ import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -191,10 +192,7 @@ final class LegModel {
 
     /** The refund of all the rest returns all that it doesn't state, even if its own amount has no room for that. */
     private long returnedBy(List<JsonNode> standing, String part) {
-        JsonNode last = standing.stream()
-                .max(Comparator.comparing(
-                        each -> Instant.parse(each.path("created_at").asString())))
-                .orElse(Orders.object());
+        JsonNode last = standing.stream().max(Comparator.comparing(this::firstMadeAt)).orElse(Orders.object());
         JsonNode asked = requestOf(last);
         boolean hasGivenWay = isChosen(last) && balance(part.equals("fee") ? FEES : TAX) != 0;
         return sum(standing, "amount") == number(sold, "amount") && !asked.has(part) && !hasGivenWay
@@ -236,12 +234,20 @@ final class LegModel {
 
     /** Empty for a part of a full refund. */
     private JsonNode requestOf(JsonNode refund) {
+        return callOf(refund).map(Cart.Call::body).orElse(Orders.object());
+    }
+
+    /** A restore dates a refund that gave the card nothing by its resending, and so after those that followed it. */
+    private Instant firstMadeAt(JsonNode refund) {
+        JsonNode first = callOf(refund).map(call -> call.reply().body()).orElse(refund);
+        return Instant.parse(first.path("created_at").asString());
+    }
+
+    private Optional<Cart.Call> callOf(JsonNode refund) {
         return cart.calls.stream()
                 .filter(call -> call.target().contains("/refunds/")
                         && call.reply().body().path("id").equals(refund.path("id")))
-                .map(Cart.Call::body)
-                .findAny()
-                .orElse(Orders.object());
+                .findFirst();
     }
 
     private long disputed() {
