@@ -118,7 +118,7 @@ public final class Restores implements Scenario {
                 "/v1/sellers/a/payouts/early",
                 "{\"currency\": \"USD\", \"amount\": 1}",
                 reply -> Violation.unless(!reply.isSuccess(), "a payout was taken at once: %s", reply));
-        awaitRest();
+        awaitRest(() -> failUnsent(paid));
         checkForgottenAreNamed(moved);
         boolean resumesFirst = time.chance(0.5);
         if (resumesFirst) {
@@ -132,7 +132,7 @@ public final class Restores implements Scenario {
             resendFailed(paid);
             resume(payableBefore);
         }
-        awaitRest();
+        awaitRest(() -> {});
 
         Violation.unless(moneyMoved().equals(moved), "money moved again after the restore");
         List<String> entries = entries();
@@ -196,11 +196,31 @@ public final class Restores implements Scenario {
         }
     }
 
-    private void awaitRest() {
+    /** A payout that the lost cluster's operator failed has no trace at the gateway. If the backup has it open, it must be failed again. */
+    private void failUnsent(List<Wish> paid) {
+        JsonNode recovery = client.get("/v1/restore");
+        if (!recovery.path("can_fail").asBoolean()
+                || !recovery.path("can_resume").asBoolean()
+                || recovery.path("unsent").isEmpty()) {
+            return;
+        }
+        for (JsonNode unsent : recovery.path("unsent")) {
+            String path = "/v1/sellers/" + unsent.path("id").asString().replace("/", "/payouts/");
+            Violation.unless(
+                    payouts.stream().anyMatch(wish -> wish.path.equals(path) && !paid.contains(wish)),
+                    "%s is listed as unsent, but hadn't failed",
+                    unsent);
+            time.count("payouts that were failed again", 1);
+        }
+        steps.failUnsent();
+    }
+
+    private void awaitRest(Runnable meanwhile) {
         long untilMs = time.nowMs() + PATIENCE_MS;
         JsonNode status;
         do {
             time.passMs(3000);
+            meanwhile.run();
             status = client.get("/v1/reconciliation");
             Violation.unless(time.nowMs() < untilMs, "reconciliation never came to rest: %s", status);
         } while (!status.path("at_rest").asBoolean() || !status.has("lag_ms"));
