@@ -192,7 +192,8 @@ final class LegModel {
 
     /** The refund of all the rest returns all that it doesn't state, even if its own amount has no room for that. */
     private long returnedBy(List<JsonNode> standing, String part) {
-        JsonNode last = standing.stream().max(Comparator.comparing(this::firstMadeAt)).orElse(Orders.object());
+        JsonNode last =
+                standing.stream().max(Comparator.comparing(this::firstMadeAt)).orElse(Orders.object());
         JsonNode asked = requestOf(last);
         boolean hasGivenWay = isChosen(last) && balance(part.equals("fee") ? FEES : TAX) != 0;
         return sum(standing, "amount") == number(sold, "amount") && !asked.has(part) && !hasGivenWay

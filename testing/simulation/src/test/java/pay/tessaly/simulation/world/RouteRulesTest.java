@@ -62,6 +62,7 @@ class RouteRulesTest {
                         "GET /v1/checkouts/x/refunds/x",
                         "GET /v1/checkouts/x/full-refunds/x",
                         "GET /v1/checkouts/x/timeline",
+                        "GET /v1/checkouts/x/refund-preview",
                         "GET /v1/checkouts/x/legs/x/funds",
                         "GET /v1/era",
                         "GET /v1/node/checkouts");
