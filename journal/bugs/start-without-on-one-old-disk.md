@@ -14,6 +14,8 @@ We didn't count such a folder as lost in every start. Two old disks beside a cur
 **What has no fix among the nodes.** B may have heard nothing of A since the copy was made, or have lost its last two seconds in a power cut. A and B then have the very disks that they would have if X and A had died as B was cut off.
 In that history the command must work, since nothing else brings the shard back. A synchronous archive tells the two apart. So does the gateway's feed if a lost write moved money, and a forced start [is compared with it](all-old-disks-deny-sales.md).
 
+A copy of the files, unlike a snapshot of the volume, now [breaks its seal](../copied-folders.md), and halts the shard whatever B remembers.
+
 **Cost.** One small file, written at most once a second, and one more message with each ping. A forced start on a known old copy now halts even if nothing was lost.
 
 **Test.** `OpenOutagesTest.aForcedStartHaltsOnAFolderThatAPeerKnowsToBeOld` and `andOnOneThatNoPeerDoes`.

@@ -2,11 +2,11 @@
 # Sourced by plant-bugs.sh.
 
 # The restart rule, a part at a time.
-plant no-floor elections replica/RestartRule 'return hasReachedFloor() || (floor != null && !last.isBefore(floor));' 'return true;'
-plant one-report elections replica/RestartRule 'abandoned.contains(peer))' 'true)'
-plant no-peer-term close-calls replica/RestartRule 'log.raiseTerm(each.term())' '{}'
-plant no-nonce close-calls-0.4 replica/RestartRule 'report.nonce() != nonce || ' ''
-plant floor-never-lowered elections replica/RestartRule '!unsure && furthest.isBefore(floor)' false
+plant no-floor elections replica/RestartGuard 'return hasReachedFloor() || (floor != null && !last.isBefore(floor));' 'return true;'
+plant one-report elections replica/RestartRule '|| abandoned.contains(peer);' '|| true;'
+plant no-peer-term close-calls replica/RestartRule 'mapToInt(Report::term)' 'mapToInt(_ -> 0)'
+plant no-nonce close-calls-0.4 replica/RestartGuard 'report.nonce() != nonce || ' ''
+plant floor-never-lowered elections replica/RestartGuard 'start.floor().isBefore(floor)' false
 plant vote-not-spent close-calls raft/LogAdapter '.setVotedFor(self)' ''
 
 # Quorum marks, a rule at a time.
@@ -15,10 +15,10 @@ plant leaving-excuses absences store/QuorumMark ' && absence.stage == Stage.OUT'
 plant out-acks-count absences raft/Replication 'if (!member.counts(from)) {' 'if (false) {' '!member.counts(to)' false
 plant out-vote-counts absences raft/Voting ' && owner.counts(voter)' ''
 plant out-stands absences raft/Voting 'owner.counts(member.replicaId()) && ' ''
-plant own-disk-excuses absences replica/RestartRule 'return isOut(peer) &&' 'return log.mark().saysOut(peer) || isOut(peer) &&' \
-  'report.mark().saysOut(peer)' '(report.mark().saysOut(peer) || log.mark().saysOut(peer))'
+plant own-disk-excuses absences replica/RestartRule 'return isOut(peer) &&' 'return own.mark().saysOut(peer) || isOut(peer) &&' \
+  'report.mark().saysOut(peer)' '(report.mark().saysOut(peer) || own.mark().saysOut(peer))'
 plant in-without-returning absences store/QuorumMark 'with(absence.at(Stage.RETURNING))' 'without(absence.replicaId)'
-plant new-host-unchecked absences replica/RestartRule 'return movingIn' 'return false'
+plant new-host-unchecked absences replica/RestartRule 'return move.isOwn()' 'return false'
 plant witness-out absences replica/ReplicaHandoff '!handoffState.mark().excludes(each)' true
 plant old-host-out absences replica/Export '!store.log().mark().excludes(replicaId)' true
 plant out-never-excuses dead-peer replica/RestartRule 'report.mark().saysOut(peer)' false
@@ -31,12 +31,12 @@ for five in '' five-; do
     ' || roll.takesPart(other)' ''
   plant "${five}leader-alone-readmits" "${five}one-failing" replica/QuorumKeeper ' || roll.takesPart(other)' ''
   plant "${five}out-in-a-hurry" "${five}one-failing" replica/RollCall 'SILENT_MS = 11_000' 'SILENT_MS = 1000'
-  plant "${five}report-waits-for-disk" "${five}one-failing" replica/RestartRule 'log.isStandingDurable()' 'log.isDurable(log.walPosition())' \
+  plant "${five}report-waits-for-disk" "${five}one-failing" replica/RestartGuard 'log.isStandingDurable()' 'log.isDurable(log.walPosition())' \
     'whenReportable(task))' 'task.run())'
   plant "${five}heir-asks-once" "${five}cut-moves" replica/Heir 'isOwnCopy || isHalted' false
   plant "${five}heir-drops-the-log" "${five}cut-moves" replica/HandoffState 'log.applied(), unapplied,' 'LogPosition.EMPTY, List.of(),'
   plant "${five}any-copy-inherits" "${five}cut-moves" replica/Heir 'store.copyId() != 0 && Shard.Move.copyIdOf(move.ticket()) == store.copyId()' true
-  plant "${five}absent-heir-halts" "${five}cut-moves" replica/RestartRule 'replicaId == newSeat' false
+  plant "${five}absent-heir-halts" "${five}cut-moves" replica/RestartRule 'replicaId == move.newSeat()' false
   plant "${five}starting-peer-excuses" "${five}old-disks" replica/RestartRule '|| isVouchedOut(peer)' '|| true'
   plant "${five}fork-unseen" "${five}old-disks" replica/ForkWatch 'theirs != null' false
   plant "${five}drill-outvotes" "${five}old-disks" replica/LineageCheck 'outranked = !hasServed' 'outranked = false'

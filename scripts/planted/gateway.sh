@@ -13,7 +13,7 @@ plant new-key-on-retry faults gateway/HttpGateway 'References.key(' '++sent + Re
   'private final References references;' 'private final References references; private int sent;' \
   'private static String keyOf(' 'private String keyOf('
 plant no-outbox-dedup faults ledger/Ledger 'number == mark + 1' true
-plant no-restart-rule faults replica/RestartRule 'private @Nullable LogPosition floor;' 'private LogPosition floor = LogPosition.EMPTY;'
+plant no-restart-rule faults replica/RestartGuard 'private @Nullable LogPosition floor;' 'private LogPosition floor = LogPosition.EMPTY;'
 
 # The console.
 plant call-not-driven console gateway/CallDispatcher 'calls.add(inFlightCall' 'if (!inFlightCall.isOver()) calls.add(inFlightCall'

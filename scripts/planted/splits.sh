@@ -25,7 +25,7 @@ plant split-old-rows-cached split-books reconcile/Reconciler 'readers.values().f
 plant split-matches-again split-books reconcile/WaitingRecords 'positions.firstFrom(scanned)' 0
 
 # The child's replicas, and backups.
-plant split-child-halts split-story replica/Voter '!placement.splits().isNew(shardId)' true
+plant split-child-halts split-story replica/Admission '!placement.splits().isNew(shardId)' true
 plant split-parent-copied-first split-backups backup/CutOrder 'shard -> placement.splits()' 'shard -> !placement.splits()'
 plant split-backup-lacks-child split-unheard backup/BarrierQuery 'shard >= from' false
 plant coverage-unchecked split-lists part/ShardLeader '!Coverage.read(query).holdsAt(shard, state.ownership())' 'Coverage.read(query) == null'

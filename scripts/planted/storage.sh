@@ -8,7 +8,7 @@ plant no-scrub damaged-histories store/Scrubber 'else if (from < upTo)' 'else if
 plant repair-waits-for-load damaged-histories store/ShardStore 'history == null ? checkpointedEnd' 'history == null ? 0'
 plant damage-taken-for-torn damaged-logs store/LogReader 'expected >= proven' true 'listener.onGap(Math.max(reached, from), position);' ''
 plant loss-forgotten damaged-logs store/ShardLog 'return state.lost;' 'return LogPosition.EMPTY;'
-plant loss-pauses-nothing double-loss replica/RestartRule 'pause.getAsBoolean()' true
+plant loss-pauses-nothing double-loss replica/RestartGuard 'sources.requirePause()' true
 plant no-lineage wrong-folder store/Lineage 'List<LogPosition> theirs = other.positions();' 'List<LogPosition> theirs = null; if (true) return false;'
 plant no-probation wrong-folder replica/LineageCheck 'allowsAll = false;' ''
 plant checkpoint-of-a-lagging-follower faults replica/LazyApplier 'current().write(out);' 'machine.write(out);'

@@ -153,11 +153,11 @@ public abstract class NodeCommand implements Callable<Integer> {
             consent.forcedStart().giveUpArchive();
         }
         boolean isNamed = consent.redeem(host, options.acceptedLosses);
-        if (!options.acceptedLosses.isEmpty() && archive != null && archive.stage() != ArchiveSetting.Stage.COPYING) {
+        if (isNamed) {
+            LOG.warn("the loss of data that halted this node's shards is accepted");
+        } else if (!options.acceptedLosses.isEmpty() && archive != null && archive.stage() != ArchiveSetting.Stage.COPYING) {
             LOG.error(
                     "--accept-data-loss is refused, since it would spoil the archive; use `tpay restore --take-over`");
-        } else if (isNamed) {
-            LOG.warn("the loss of data that halted this node's shards is accepted");
         } else if (!options.acceptedLosses.isEmpty()) {
             LOG.warn("--accept-data-loss has no effect, since it lacks a name from this node's last run");
         }

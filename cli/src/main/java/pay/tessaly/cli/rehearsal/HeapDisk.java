@@ -48,6 +48,12 @@ final class HeapDisk implements Disk {
         });
     }
 
+    /** Its files are never copied. */
+    @Override
+    public long identity(String name) {
+        return read(name) == null ? 0 : 1;
+    }
+
     @Override
     public List<String> list(String folder) {
         String prefix = folder.isEmpty() ? "" : folder + '/';

@@ -9,6 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
@@ -17,12 +18,13 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.cluster.store.FolderState;
 import pay.tessaly.cluster.store.Format;
 import pay.tessaly.cluster.store.OldFolder;
 
 /**
- * A data folder can't tell that it is an old copy, but the other nodes often can. Each remembers how far its peers said that their
- * write-ahead logs were synced, and tells one that starts. It runs on reactor 0. Since V0_6.
+ * Notices that this node's data folder has gone back. Each node remembers how far its peers said that their write-ahead logs were
+ * synced, and tells one that starts (since V0_6). A copy of the folder's files also breaks its {@link FolderSeal} (since V0_7). It runs on reactor 0.
  */
 public final class FolderWitness implements OldFolder {
     private static final Logger LOG = LoggerFactory.getLogger(FolderWitness.class);
@@ -33,11 +35,15 @@ public final class FolderWitness implements OldFolder {
     private static final String BASE = "";
 
     /** @param refilled the shards that have caught up since the folder was found to be old */
-    private record Mark(boolean isOld, List<Integer> refilled) {
-        static final Mark NONE = new Mark(false, List.of());
+    private record Mark(FolderState state, List<Integer> refilled) {
+        static final Mark NONE = new Mark(FolderState.UNDOUBTED, List.of());
+
+        boolean isOld() {
+            return state != FolderState.UNDOUBTED;
+        }
 
         boolean covers(int shard) {
-            return isOld && !refilled.contains(shard);
+            return isOld() && !refilled.contains(shard);
         }
     }
 
@@ -63,6 +69,7 @@ public final class FolderWitness implements OldFolder {
     private boolean wasFoundOld;
 
     private Mark mark = Mark.NONE;
+    private FolderSeal seal = FolderSeal.NONE;
 
     /** Bad news counts at once, and good news once it is saved. So no crash makes a replica look old that has passed for current. */
     private volatile Mark inForce;
@@ -74,15 +81,25 @@ public final class FolderWitness implements OldFolder {
         this.worker = worker;
         this.send = send;
         nextSaveMs = reactor.loop().nowMs();
-        Decoder saved = Format.WITNESSED.read(disk, FILE);
+        Format.Versioned saved = Format.WITNESSED.readVersioned(disk, FILE);
         if (saved != null) {
-            mark = new Mark(saved.flag(), saved.list(Decoder::count));
-            while (saved.remaining() > 0) {
-                positions.put(saved.text(), saved.number());
-            }
-            base = requireNonNullElse(positions.remove(BASE), 0L);
+            load(saved.payload(), saved.level().atLeast(FeatureLevel.V0_7));
+        }
+        if (!seal.fits(disk)) {
+            LOG.warn("this node's data folder is a copy, so it is doubted until it has caught up from its peers");
+            mark = new Mark(FolderState.COPY, List.of());
         }
         inForce = mark;
+    }
+
+    private void load(Decoder saved, boolean isSealed) {
+        seal = isSealed ? FolderSeal.read(saved) : FolderSeal.NONE;
+        FolderState doubt = isSealed && saved.flag() ? FolderState.COPY : FolderState.OLD;
+        mark = new Mark(saved.flag() ? doubt : FolderState.UNDOUBTED, saved.list(Decoder::count));
+        while (saved.remaining() > 0) {
+            positions.put(saved.text(), saved.number());
+        }
+        base = requireNonNullElse(positions.remove(BASE), 0L);
     }
 
     /** Before the node starts. */
@@ -93,8 +110,9 @@ public final class FolderWitness implements OldFolder {
     }
 
     @Override
-    public boolean isOld(int shard) {
-        return inForce.covers(shard);
+    public FolderState stateOf(int shard) {
+        Mark current = inForce;
+        return current.covers(shard) ? current.state : FolderState.UNDOUBTED;
     }
 
     @Override
@@ -102,7 +120,7 @@ public final class FolderWitness implements OldFolder {
         reactor.loop().execute(() -> {
             if (mark.covers(shard)) {
                 change(new Mark(
-                        true,
+mark.state,
                         Stream.concat(mark.refilled.stream(), Stream.of(shard)).toList()));
             }
         });
@@ -161,7 +179,7 @@ public final class FolderWitness implements OldFolder {
         if (isNews) {
             LOG.warn("this node's data folder is empty or an old copy, so it will catch up from its peers");
             wasFoundOld = true;
-            inForce = new Mark(true, List.of());
+            inForce = new Mark(mark.isOld() ? mark.state : FolderState.OLD, List.of());
         }
         if (isNews || word.position() > base + logPosition.getAsLong()) {
             base = word.position();
@@ -177,23 +195,26 @@ public final class FolderWitness implements OldFolder {
         saveIfDue();
     }
 
+    private boolean keepsSeal() {
+        return !seal.equals(FolderSeal.NONE)
+                || reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_7);
+    }
+
     private void saveIfDue() {
-        if (isUnsaved && reactor.loop().nowMs() >= nextSaveMs && !isSaving) {
+        if ((isUnsaved || keepsSeal()) && reactor.loop().nowMs() >= nextSaveMs && !isSaving) {
             isSaving = true;
             isUnsaved = false;
             nextSaveMs = reactor.loop().nowMs() + SAVE_EVERY_MS;
             positions.keySet().removeIf(node -> reactor.view().newest().member(node) == null);
             Mark saved = mark;
             long newBase = base;
-            Encoder file = new Encoder()
-                    .flag(saved.isOld)
-                    .list(saved.refilled, (shard, to) -> to.number(shard))
-                    .text(BASE)
-                    .number(base);
-            positions.forEach((node, position) -> file.text(node).number(position));
+            Map<String, Long> heard = new TreeMap<>(positions);
+            heard.put(BASE, base);
+            FolderSeal last = keepsSeal() ? seal : null;
             worker.execute(() -> {
-                Format.WITNESSED.write(disk, FILE, file);
+                FolderSeal renewed = save(saved, heard, last);
                 reactor.loop().execute(() -> {
+                    seal = renewed;
                     isSaving = false;
                     savedBase = newBase;
                     inForce = saved.equals(mark) ? saved : inForce;
@@ -201,5 +222,25 @@ public final class FolderWitness implements OldFolder {
                 });
             });
         }
+    }
+
+    /** The doubt and the seal that no longer shows it are saved in one file, so no crash makes a copy pass for an original. */
+    private FolderSeal save(Mark saved, Map<String, Long> heard, @Nullable FolderSeal last) {
+        if (last == null) {
+            Format.WITNESSED.write(disk, FILE, append(new Encoder(), saved, heard));
+            return FolderSeal.NONE;
+        }
+        return last.renew(disk, next -> {
+            Encoder file = new Encoder();
+            next.write(file);
+            file.flag(saved.state == FolderState.COPY);
+            Format.WITNESSED.write(disk, FILE, FeatureLevel.V0_7, append(file, saved, heard));
+        });
+    }
+
+    private static Encoder append(Encoder file, Mark saved, Map<String, Long> heard) {
+        file.flag(saved.isOld()).list(saved.refilled, (shard, to) -> to.number(shard));
+        heard.forEach((node, position) -> file.text(node).number(position));
+        return file;
     }
 }

@@ -26,6 +26,9 @@ public interface Disk {
     /** Durable on return. */
     void rename(String from, String to);
 
+    /** Tells a file from any copy of it. It survives renaming, a change of owner, and a snapshot of the volume. 0 if there is no file. */
+    long identity(String name);
+
     /** The names directly inside a folder. */
     List<String> list(String folder);
 

@@ -17,9 +17,12 @@ import java.nio.file.NotDirectoryException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
@@ -145,6 +148,20 @@ public final class FileDisk implements Disk {
             return Files.move(root.resolve(from), root.resolve(to), StandardCopyOption.ATOMIC_MOVE);
         });
         syncFolder(folderOf(root.resolve(to)));
+    }
+
+    /** A copy may get the number of a deleted inode, but no tool can set the time at which an inode was made. */
+    @Override
+    public long identity(String name) {
+        try {
+            Map<String, Object> file = Files.readAttributes(root.resolve(name), "unix:ino,creationTime");
+            FileTime made = (FileTime) requireNonNull(file.get("creationTime"));
+            return (made.to(TimeUnit.NANOSECONDS) + 31 * (Long) requireNonNull(file.get("ino"))) & Long.MAX_VALUE;
+        } catch (NoSuchFileException _) {
+            return 0;
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
     }
 
     @Override

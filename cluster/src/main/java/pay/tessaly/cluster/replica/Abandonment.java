@@ -37,7 +37,7 @@ final class Abandonment {
     }
 
     /** Follows any new order, if this replica is stuck. Returns whether it has. */
-    boolean obey(Shard shard, boolean stuck, RestartRule rule) {
+    boolean obey(Shard shard, boolean stuck, RestartGuard guard) {
         ForcedStart.Order order = orders.latest();
         if (order == null || order == lastOrder) {
             return false;
@@ -47,7 +47,7 @@ final class Abandonment {
         if (gone != Shard.NO_REPLICA_ID && gone != replicaId && stuck) {
             LOG.warn("shard {} goes on without {}, on an operator's word", shard.id(), order.withoutNode);
             abandonedMs.put(gone, loop.nowMs());
-            rule.abandon(gone);
+            guard.abandon(gone);
             QuorumMark others = log.mark();
             for (int each : abandonedMs.keySet()) {
                 others = others.without(each);

@@ -105,7 +105,7 @@ final class ContinuityWatch implements Continuity {
      *
      * @param isWhole whether the shard has no past, or an archive has vouched for that
      */
-    void start(boolean isWhole, RestartRule passed) {
+    void start(boolean isWhole, RestartGuard passed) {
         if (hasStarted) {
             return;
         }

@@ -1,11 +1,11 @@
 package pay.tessaly.cluster.replica;
 
 import java.util.List;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.replica.RestartVerdict.Cause;
 import pay.tessaly.cluster.store.LogPosition;
 
 /** Tells the operator that the {@link RestartRule} has halted a replica, and what to do, once that can't pass by itself. */
@@ -33,44 +33,64 @@ final class Halt {
         this.consent = consent;
     }
 
-    void onReport(RestartRule rule, Shard shard, boolean hasArchive) {
-        if (!rule.isHalted()) {
+    void onReport(RestartGuard guard, Shard shard, boolean hasArchive) {
+        RestartVerdict.Halt halt = guard.halt();
+        if (halt == null) {
             reports = 0;
             isTold = false;
             return;
         }
         sinceMs = reports++ == 0 ? loop.nowMs() : sinceMs;
-        List<Integer> damaged = rule.damaged();
-        boolean isNews = !isTold || !toldOf.equals(rule.furthest()) || !toldDamaged.equals(damaged);
-        if (reports >= REPORTS_TO_CONFIRM && shows(rule, shard) && isNews) {
+        List<Integer> damaged = halt.replicas();
+        boolean isNews = !isTold || !toldOf.equals(guard.furthest()) || !toldDamaged.equals(damaged);
+        if (reports >= REPORTS_TO_CONFIRM && shows(guard, shard) && isNews) {
             isTold = true;
-            toldOf = rule.furthest();
+            toldOf = guard.furthest();
             toldDamaged = damaged;
-            if (hasArchive) {
-                adviseRestore(rule, shard);
+            if (hasArchive && halt.cause() != Cause.COPIED_FOLDERS) {
+                adviseRestore(halt, shard);
                 return;
             }
-            Consumer<String> tell =
-                    rule.awaitsPause() ? name -> explainWait(shard, name) : name -> advise(shard, damaged, name);
-            consent.offer(shard.id(), toldOf, loop.nowMs(), tell);
+            consent.offer(shard.id(), toldOf, loop.nowMs(), name -> tell(halt, shard, name));
         }
     }
 
-    boolean shows(RestartRule rule, Shard shard) {
-        return rule.isHalted() && (shard.switchedMove() == null || loop.nowMs() - sinceMs >= HAND_OVER_MS);
+    boolean shows(RestartGuard guard, Shard shard) {
+        return guard.isHalted() && (shard.switchedMove() == null || loop.nowMs() - sinceMs >= HAND_OVER_MS);
     }
 
     /** No name is offered. Going on from what is left would fork the archived history, and a restore loses nothing. */
-    private static void adviseRestore(RestartRule rule, Shard shard) {
+    private static void adviseRestore(RestartVerdict.Halt halt, Shard shard) {
         LOG.error(
                 """
                 shard {} is halted: {}. Start any node that is down, or put the newest data folders back. \
                 Failing that, run `tpay restore --take-over` on the archive, which has all that was confirmed. \
                 --accept-data-loss is refused while the archive is on""",
                 shard.id(),
-                rule.isBehindArchive()
+                halt.cause() == Cause.BEHIND_ARCHIVE
                         ? "the archive has entries that no replica which answers has, so their data folders are old or were emptied"
                         : "most of its replicas have lost all or part of their data");
+    }
+
+    private static void tell(RestartVerdict.Halt halt, Shard shard, String name) {
+        if (halt.awaitsPause()) {
+            explainWait(shard, name);
+        } else if (halt.cause() == Cause.COPIED_FOLDERS) {
+            adviseOnCopies(shard, halt.replicas(), name);
+        } else {
+            advise(shard, halt.replicas(), name);
+        }
+    }
+
+    private static void adviseOnCopies(Shard shard, List<Integer> doubted, String name) {
+        LOG.error(
+                """
+                shard {} is halted: the data folders of {} are copies, old, emptied or given up, so the shard may lack acknowledged writes. \
+                Start those nodes on their original folders, which loses nothing. Failing that, restart this node with --accept-data-loss={} \
+                to go on from the copies with intake paused. That loses whatever was written after they were made. Then reconcile, and resume""",
+                shard.id(),
+                String.join(" and ", doubted.stream().map(shard::node).toList()),
+                name);
     }
 
     private static void explainWait(Shard shard, String name) {

@@ -6,6 +6,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.TaggedFields;
+import pay.tessaly.cluster.store.FolderState;
 import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.QuorumMark;
 
@@ -21,20 +22,25 @@ record Report(long nonce, int term, LogPosition last, boolean damaged, Standing 
      *
      * @param vouches whether it has reached its floor since it started
      * @param isUnsaved whether the asker's {@link Claim} has yet to reach its disk
-     * @param isOld whether its folder is known to be an old copy, and it has yet to reach its floor
+     * @param folder what speaks against its folder, until it reaches its floor. Only a folder of V0_7 can be known for a copy
      * @param committed the last entry that it knows to have committed
      * @param isAssured see {@link ContinuityWatch}
      */
-    record Standing(boolean vouches, boolean isUnsaved, boolean isOld, LogPosition committed, boolean isAssured)
+    record Standing(boolean vouches, boolean isUnsaved, FolderState folder, LogPosition committed, boolean isAssured)
             implements Encodable {
         private static final int VOUCHES = 1;
         private static final int UNSAVED = 2;
         private static final int OLD = 3;
         private static final int COMMITTED = 4;
         private static final int ASSURED = 5;
+        private static final int COPY = 6;
 
         static Standing vouching(boolean vouches) {
-            return new Standing(vouches, false, false, LogPosition.EMPTY, false);
+            return new Standing(vouches, false, FolderState.UNDOUBTED, LogPosition.EMPTY, false);
+        }
+
+        boolean isOld() {
+            return folder != FolderState.UNDOUBTED;
         }
 
         @Override
@@ -42,18 +48,20 @@ record Report(long nonce, int term, LogPosition last, boolean damaged, Standing 
             TaggedFields.writeIfAny(out)
                     .flag(VOUCHES, vouches)
                     .flag(UNSAVED, isUnsaved)
-                    .flag(OLD, isOld)
+                    .flag(OLD, isOld())
                     .nested(COMMITTED, committed.equals(LogPosition.EMPTY) ? null : committed)
                     .flag(ASSURED, isAssured)
+.flag(COPY, folder == FolderState.COPY)
                     .end();
         }
 
         static Standing read(Decoder in) {
-            var fields = TaggedFields.readIfAny(in, ASSURED);
+            var fields = TaggedFields.readIfAny(in, COPY);
+ FolderState unlessCopied = fields.flag(OLD) ? FolderState.OLD : FolderState.UNDOUBTED;
             return new Standing(
                     fields.flag(VOUCHES),
                     fields.flag(UNSAVED),
-                    fields.flag(OLD),
+fields.flag(COPY) ? FolderState.COPY : unlessCopied,
                     requireNonNullElse(fields.nested(COMMITTED, LogPosition::read), LogPosition.EMPTY),
                     fields.flag(ASSURED));
         }

@@ -9,8 +9,6 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.cluster.host.CorruptException;
-import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.ReplicaStatus.State;
 import pay.tessaly.cluster.placement.Shard;
@@ -34,9 +32,6 @@ final class Voter implements Consensus.Owner {
     /** How long a leader's word stands that this replica is out, or may stop. It is repeated while it holds. */
     private static final long WORD_STANDS_MS = 500;
 
-    /** A peer that is up has answered this long after another did. */
-    private static final long ABSENT_ANSWER_MS = 1000;
-
     private final Reactor reactor;
     private final Replicas.Shared shared;
     private final Replica replica;
@@ -44,26 +39,21 @@ final class Voter implements Consensus.Owner {
     private final int shardId;
     private final int replicaId;
     private final int epoch;
-    private final RestartRule rule;
+    private final Admission admission;
+    private final RestartGuard guard;
     private final LeadershipTransfer handOver;
     private final Claim claim;
     private final PeerLink peers;
-    private final Probes probes;
     private final RollCall roll;
     private final QuorumKeeper quorum;
     private final Abandonment abandonment;
-    private final FloorOffers offers;
-    private final ArchiveFloor archive;
-    private final Halt halt;
     private final ForkWatch forks;
     private final LogMending mending;
     private final ContinuityWatch continuity;
-    private long firstReportMs = Long.MAX_VALUE;
     private @Nullable LazyApplier stateMachine;
     private @Nullable Consensus consensus;
     private @Nullable ProposalBatcher batcher;
     private boolean hasTakenPart;
-    private boolean isRetired;
     private long ledMs;
     private long excludedUntilMs;
     private long mayStopUntilMs;
@@ -77,36 +67,16 @@ final class Voter implements Consensus.Owner {
         this.replicaId = replicaId;
         handOver = new LeadershipTransfer(reactor, shared.departure(), shardId, replicaId);
         epoch = shard.assignments().get(replicaId).epoch();
-        halt = new Halt(reactor.loop(), shared.lossConsent());
-        rule = new RestartRule(
-                log, reactor.loop().random().nextLong(), shard.assignmentNumber(replicaId), shard.replicas());
-        archive = new ArchiveFloor(
-                shared.archiver(),
-                reactor.loop(),
-                shardId,
-                shared.lossConsent().forcedStart(),
-                () -> !isRetired && !rule.hasReachedFloor());
-        rule.checkAgainst(archive::end);
         claim = new Claim(reactor, log, replicaId);
-        rule.doubtDisks(() -> !archive.hasAllConfirmed(), () -> shared.folder().isOld(shard.id()));
-        LogPosition accepted = shared.lossConsent().take(shardId);
-        rule.acceptLossBeyond(archive.applies() ? null : accepted);
-        // The directory saves the pause, so it can only ask for one.
-        rule.pauseFirst(
-                () -> shared.lossConsent().requirePause(reactor.loop().nowMs()) || shardId == Shard.DIRECTORY_ID);
         peers = new PeerLink(reactor, log, shard, replicaId, claim, this::onMoved);
-        probes = new Probes(reactor.loop(), peers, replicaId, shard.replicas());
         roll = new RollCall(reactor.loop(), peers, replicaId, shard.replicas());
-        rule.believe(peer -> !claim.isRequired() && roll.saysItTakesPart(peer));
         abandonment = new Abandonment(reactor.loop(), log, shared.lossConsent().forcedStart(), replicaId);
         quorum = new QuorumKeeper(reactor, log, roll, abandonment, replicaId);
         forks = new ForkWatch(reactor, replica, log, shardId);
-        offers = new FloorOffers(log);
         mending = new LogMending(reactor, log, claim, shardId, replica::copyFrom);
         continuity = new ContinuityWatch(reactor, peers, log, claim, shared, shard);
-        if (accepted != null) {
-            continuity.allowLoss();
-        }
+        admission = new Admission(reactor, shared, shard, new Admission.Seat(replicaId, log, claim, peers, roll, continuity));
+        guard = admission.guard();
         ledMs = reactor.loop().nowMs();
         excludedUntilMs = ledMs;
         mayStopUntilMs = ledMs;
@@ -119,34 +89,34 @@ final class Voter implements Consensus.Owner {
         }
         pause();
         if (worth == Heir.Worth.ALL_PROMISES
-                && !rule.mayStart()
+                && !guard.mayStart()
                 && handoffState.bequeathTo(log)
                 && claim.succeed(handoffState.claim())) {
-            rule.waive();
+            guard.waive();
         } else if (handoffState.mergeInto(log) && worth != Heir.Worth.ENTRIES) {
-            rule.onInherited();
+            guard.onInherited();
         }
     }
 
     boolean needsInheritance() {
-        return rule.isUnfilled() && !hasLeader();
+        return guard.isUnfilled() && !hasLeader();
     }
 
     boolean isSound() {
-        return !rule.isDamaged();
+        return !guard.isDamaged();
     }
 
     boolean isHalted() {
-        return rule.isHalted();
+        return guard.isHalted();
     }
 
     /** Gives up the assignment for good. One that may lack what it once acknowledged leaves no handoff state. */
     @Nullable
     HandoffState retire() {
-        isRetired = true;
+        admission.retire();
         shared.rollbacks().set(shardId, false);
         pause();
-        return rule.hasReachedFloor()
+        return guard.hasReachedFloor()
                 ? HandoffState.of(replicaId, epoch, claim.number(), shard().replicas(), log)
                 : null;
     }
@@ -181,9 +151,9 @@ final class Voter implements Consensus.Owner {
     }
 
     private void startIfAllowed() {
-        if (consensus == null && stateMachine != null && rule.mayStart() && !peers.isReplaced() && claim.holds()) {
+        if (consensus == null && stateMachine != null && guard.mayStart() && !peers.isReplaced() && claim.holds()) {
             consensus = new Consensus(replicaId, shard().replicas(), reactor.loop(), log, this);
-            continuity.start(isKnownWhole(), rule);
+            continuity.start(admission.isKnownWhole(), guard);
             if (hasTakenPart) {
                 // The directory's report would go on naming a leader that has just died.
                 reactor.view().witness(shardId, Shard.NO_REPLICA_ID);
@@ -193,35 +163,25 @@ final class Voter implements Consensus.Owner {
         }
     }
 
-    /** Nothing outside the cluster could show what the directory has lost, but for an archive. */
-    private boolean isKnownWhole() {
-        return shardId == Shard.DIRECTORY_ID || !hasPast() || archive.hasAllConfirmed();
-    }
-
-    private boolean hasPast() {
-        Placement placement = reactor.view().placement();
-        return placement.isFounded() && !placement.splits().isNew(shardId);
-    }
-
     private void onMoved(int movedReplicaId) {
-        rule.forget(movedReplicaId);
+        guard.forget(movedReplicaId);
         if (peers.isReplaced() || claim.isLost()) {
             pause();
         }
     }
 
     void tick() {
-        if (abandonment.obey(shard(), !hasLeader(), rule) && !isKnownWhole()) {
+        if (abandonment.obey(shard(), !hasLeader(), guard) && !admission.isKnownWhole()) {
             continuity.onForcedStart();
         }
         if (consensus != null) {
             continuity.tick(hasLeader(), isLeader());
         }
-        if (!claim.isRequired() && !(rule.hasReachedFloor() && continuity.isAssured())) {
+        if (!claim.isRequired() && !(guard.hasReachedFloor() && continuity.isAssured())) {
             roll.callAll();
         }
-        if (!rule.hasReachedFloor()) {
-            probe();
+        if (!guard.hasReachedFloor()) {
+            admission.probe();
         } else if (shared.folder().isOld(shardId) && hasCaughtUp()) {
             log.sendWhenDurable(() -> shared.folder().onRefilled(shardId));
         }
@@ -232,7 +192,7 @@ final class Voter implements Consensus.Owner {
             // for it.
             reactor.view().witness(shardId, View.NOT_WITNESSED);
         }
-        if (rule.isHalted() && stateMachine != null && claim.holds() && claim.number() != Claim.UNNUMBERED) {
+        if (guard.isHalted() && stateMachine != null && claim.holds() && claim.number() != Claim.UNNUMBERED) {
             mending.tick();
         }
         roll.tick(this::misses);
@@ -251,10 +211,6 @@ final class Voter implements Consensus.Owner {
             }
         }
         handOver.tell(peers, shared.warmUp().holdsBack());
-    }
-
-    private void probe() {
-        probes.ask(rule.nonce(), claim.isMade() ? null : shared.address());
     }
 
     /** The count of a dead leader's silence starts before it has a successor. */
@@ -325,14 +281,17 @@ final class Voter implements Consensus.Owner {
                     consensus.receive(from, message);
                 }
             }
-            case PROBE -> onProbe(sender, Shard.NO_REPLICA_ID, message);
-            case PROBE_VIA -> onProbe(sender, peers.readReplicaId(message), message);
-            case FORWARD -> forward(from, peers.readReplicaId(message), message);
+            case PROBE -> admission.referee().onProbe(sender, Shard.NO_REPLICA_ID, message, this::isLeader, batcher);
+            case PROBE_VIA -> admission.referee().onProbe(sender, peers.readReplicaId(message), message, this::isLeader, batcher);
+            case FORWARD -> admission.referee().forward(from, peers.readReplicaId(message), message);
             case FLOOR -> {
-                rule.onOffer(FloorOffers.Offer.read(message));
+                guard.onOffer(FloorOffers.Offer.read(message));
                 startIfAllowed();
             }
-            case REPORT -> onReport(sender, Report.read(message));
+            case REPORT -> {
+ admission.onReport(sender, Report.read(message));
+ startIfAllowed();
+}
             case LEAVING -> {
                 handOver.onUnwilling(from, shard());
                 handOver.offerIfInTouch(peers, from);
@@ -351,7 +310,7 @@ final class Voter implements Consensus.Owner {
             case MAY_STOP -> mayStopUntilMs = reactor.loop().nowMs() + WORD_STANDS_MS;
             case ROLL_CALL -> {
                 roll.onCall(message);
-                rule.whenReportable(() -> peers.send(from, Kind.PRESENT, roll.answer(consensus != null)));
+                guard.whenReportable(() -> peers.send(from, Kind.PRESENT, roll.answer(consensus != null)));
             }
             case PRESENT -> {
                 roll.onAnswer(from, RollCall.Answer.read(message));
@@ -363,95 +322,6 @@ final class Voter implements Consensus.Owner {
                 }
             }
         }
-    }
-
-    /**
-     * It must join no two histories. One that has caught up talks to no node of another. One that is behind may be from
-     * before a fork, and agree with both sides, so it compares them.
-     */
-    private void forward(int from, int to, Decoder message) {
-        Placement placement = reactor.view().placement();
-        if (rule.hasReachedFloor()
-                || shared.lineage().vouchesFor(placement.address(shardId, from), placement.address(shardId, to))) {
-            peers.forward(to, message);
-        }
-    }
-
-    /** A newcomer is answered only at the address that this node has for its name. */
-    private void onProbe(PeerLink.Sender sender, int via, Decoder probe) {
-        int from = sender.replicaId();
-        long nonce = probe.number();
-        if (probe.remaining() == 0
-                || probe.text().equals(reactor.view().newest().address(shardId, from))) {
-            report(from, via, nonce);
-        }
-        if (sender.holds() && via == Shard.NO_REPLICA_ID) {
-            offerFloor(from, nonce);
-        }
-    }
-
-    /** A group of three makes no offers: a commit without the asker takes all its peers, whose reports will do. */
-    private void offerFloor(int from, long nonce) {
-        if (batcher == null || shard().replicas() == Shard.MIN_REPLICAS) {
-            return;
-        }
-        FloorOffers.Offer offer = offers.onProbe(from, nonce);
-        if (offer != null) {
-            log.whenDurable(() -> peers.send(from, Kind.FLOOR, offer));
-        } else if (offers.needsEntry(from) && !batcher.isMarking()) {
-            // The mark that is in force changes nothing.
-            batcher.mark(log.mark());
-        }
-    }
-
-    private void report(int asker, int via, long nonce) {
-        rule.whenReportable(() -> {
-            boolean vouches = rule.hasReachedFloor();
-            Report.Standing standing = claim.isRequired()
-                    ? new Report.Standing(
-                            vouches, !log.isClaimDurable(asker), rule.isOld(), log.applied(), continuity.isAssured())
-                    : Report.Standing.vouching(vouches && archive.applies());
-            probes.answer(asker, via, rule.report(nonce, isLeader(), standing));
-        });
-    }
-
-    private void onReport(PeerLink.Sender sender, Report report) {
-        int from = sender.replicaId();
-        probes.postponeDetour(from);
-        if (rule.showsFork(report)) {
-            throw new CorruptException(
-                    "shard " + shardId + " went on without this replica, and without its last entries");
-        }
-        if (!rule.mayStart()) {
-            claim.dropIfUnnumbered();
-        }
-        if (!claim.isMade() && report.nonce() == rule.nonce()) {
-            claim.onAnswer(from, report, shard(), rule::hasAbandoned);
-            if (claim.isMade()) {
-                probe();
-            }
-        } else if (sender.holds() && sender.knowsClaim() && claim.holds()) {
-            applyRule(from, report);
-        }
-    }
-
-    private void applyRule(int from, Report report) {
-        Shard.Move move = shard().move();
-        rule.setMovingIn(move != null && move.replicaId() == replicaId);
-        firstReportMs = Math.min(firstReportMs, reactor.loop().nowMs());
-        // The peer that vouches may have been replaced unawares. So it alone lets in no machine that the directory
-        // hasn't listed.
-        rule.setWaitsForAbsent(reactor.loop().nowMs() - firstReportMs < ABSENT_ANSWER_MS
-                || (claim.isRequired() && shared.isListedElsewhere(reactor)));
-        Shard.Move switched = shard().switchedMove();
-        rule.setNewSeat(switched == null ? Shard.NO_REPLICA_ID : switched.replicaId());
-        rule.setSeatForced(switched != null && switched.ticket() == 0);
-        if (claim.isRequired() && !rule.mayStart()) {
-            continuity.onReport(from, report);
-        }
-        rule.onReport(from, report, hasPast());
-        halt.onReport(rule, shard(), archive.applies());
-        startIfAllowed();
     }
 
     @Override
@@ -525,7 +395,7 @@ final class Voter implements Consensus.Owner {
 
     @Override
     public boolean isTrusted(LogPosition last) {
-        return rule.trusts(last);
+        return guard.trusts(last);
     }
 
     @Override
@@ -569,7 +439,7 @@ final class Voter implements Consensus.Owner {
         if (peers.isReplaced()) {
             state = State.RETIRED;
         } else if (consensus == null) {
-            state = halt.shows(rule, shard()) ? State.HALTED : State.WAITING_FOR_PEERS;
+            state = admission.showsHalt() ? State.HALTED : State.WAITING_FOR_PEERS;
         } else if (!hasLeader()) {
             state = State.NO_LEADER;
         } else {
@@ -580,7 +450,7 @@ final class Voter implements Consensus.Owner {
 
     private boolean hasCaughtUp() {
         boolean isIn = counts(replicaId) && reactor.loop().nowMs() >= excludedUntilMs;
-        return consensus != null && rule.hasReachedFloor() && consensus.isCurrent() && isIn;
+        return consensus != null && guard.hasReachedFloor() && consensus.isCurrent() && isIn;
     }
 
     private boolean lacksRoom() {

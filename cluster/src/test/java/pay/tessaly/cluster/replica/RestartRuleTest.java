@@ -2,254 +2,206 @@ package pay.tessaly.cluster.replica;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import pay.tessaly.cluster.io.FileDisk;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.replica.RestartEvidence.Archive;
+import pay.tessaly.cluster.replica.RestartEvidence.Consent;
+import pay.tessaly.cluster.replica.RestartEvidence.Move;
+import pay.tessaly.cluster.replica.RestartEvidence.Own;
+import pay.tessaly.cluster.replica.RestartEvidence.Setting;
+import pay.tessaly.cluster.store.FolderState;
 import pay.tessaly.cluster.store.LogPosition;
-import pay.tessaly.cluster.store.Logs;
 import pay.tessaly.cluster.store.QuorumMark;
-import pay.tessaly.cluster.store.ShardLog;
 
+/**
+ * Gives the rule every state that a short history can leave a group in, and checks each verdict against what really committed. Replica 0 is
+ * the one that starts. A history is a write and then marks: each digit takes that replica one stage on, through leaving, out, returning and in.
+ */
 class RestartRuleTest {
-    private static final Report.Standing STARTING = Report.Standing.vouching(false);
-    private static final long NONCE = 42;
-    private static final int ASSIGNMENT = 3;
+    private enum Fate {
+        RESTARTED,
+        RUNNING,
+        /** An old disk that nothing gives away. */
+        SNAPSHOT,
+        COPY,
+        WIPED,
+        DOWN,
+        GIVEN_UP;
 
-    @TempDir
-    Path folder;
-
-    private ShardLog log;
-    private RestartRule rule;
-
-    private void start(int entries, boolean intact) {
-        log = Logs.of(new FileDisk(folder), entries);
-        if (intact) {
-            log.markFilled(ASSIGNMENT);
+        boolean isIntact() {
+            return this == RESTARTED || this == RUNNING;
         }
-        rule = new RestartRule(log, NONCE, ASSIGNMENT, 3);
-    }
 
-    private static LogPosition at(long index) {
-        return new LogPosition(index == 0 ? 0 : 1, index);
-    }
-
-    private void hear(int replicaId, int term, long lastIndex, boolean damaged) {
-        rule.onReport(replicaId, new Report(NONCE, term, at(lastIndex), damaged, STARTING, QuorumMark.ALL_IN), true);
-    }
-
-    @Test
-    void aLogThatWasCutShortIsDamagedUntilAPeersReachesAsFar() {
-        log = Logs.cutShort(new FileDisk(folder), 3, ASSIGNMENT, at(8));
-        rule = new RestartRule(log, NONCE, ASSIGNMENT, 3);
-        hear(1, 1, 5, true);
-        hear(2, 1, 7, false);
-        assertThat(rule.isHalted()).isTrue();
-        assertThat(rule.report(1, false, STARTING).damaged()).isTrue();
-
-        hear(2, 1, 8, false);
-        assertThat(rule.mayStart()).isTrue();
-        assertThat(rule.report(1, false, STARTING).damaged()).isFalse();
-        assertThat(rule.trusts(at(7))).isFalse();
-    }
-
-    @Test
-    void startsOnlyOnFreshReportsOfBothPeersAndTakesTheirTerm() {
-        start(5, true);
-        hear(1, 7, 5, false);
-        rule.onReport(2, new Report(NONCE - 1, 1, at(5), false, STARTING, QuorumMark.ALL_IN), true);
-        assertThat(rule.mayStart()).isFalse();
-
-        rule.forget(1);
-        hear(2, 3, 5, false);
-        assertThat(rule.mayStart()).isFalse();
-
-        hear(1, 7, 5, false);
-        assertThat(rule.mayStart()).isTrue();
-        assertThat(log.term()).isEqualTo(7);
-    }
-
-    @Test
-    void trustsOnlyLogsAtTheFloorUntilItsOwnIsThere() {
-        start(2, true);
-        hear(1, 1, 9, false);
-        hear(2, 1, 4, false);
-        hear(1, 1, 20, false);
-        assertThat(Stream.of(2, 8, 9).map(index -> rule.trusts(at(index)))).containsExactly(false, false, true);
-
-        Logs.grow(log, 7);
-        assertThat(rule.trusts(at(2))).isTrue();
-    }
-
-    @Test
-    void anUncommittedEntryThatWasWipedIsNotWaitedFor() {
-        start(14, true);
-        hear(1, 1, 14, false);
-        hear(2, 1, 15, false);
-        assertThat(rule.hasReachedFloor()).isFalse();
-
-        hear(2, 0, 0, true);
-        assertThat(rule.hasReachedFloor()).isTrue();
-    }
-
-    @ParameterizedTest
-    @CsvSource({
-        "false,false,false,false",
-        "true,false,false,false",
-        "false,true,false,false",
-        "true,true,false,true",
-        "false,true,true,true"
-    })
-    void haltsOnlyIfTwoAreDamaged(boolean own, boolean first, boolean second, boolean halts) {
-        start(own ? 0 : 5, !own);
-        hear(1, 1, first ? 0 : 5, first);
-        hear(2, 1, second ? 0 : 5, second);
-        assertThat(List.of(rule.isHalted(), rule.mayStart())).containsExactly(halts, !halts);
-
-        rule.onReport(1, new Report(NONCE, 1, at(0), first, STARTING, QuorumMark.ALL_IN), false);
-        assertThat(rule.mayStart()).as("once a loss is accepted").isTrue();
-    }
-
-    @Test
-    void aWipedReplicaStaysDamagedAcrossRestartsUntilItHasCaughtUp() {
-        start(3, false);
-        hear(1, 1, 5, false);
-        hear(2, 1, 5, false);
-        assertThat(new RestartRule(log, NONCE, ASSIGNMENT, 3)
-                        .report(1, false, STARTING)
-                        .damaged())
-                .isTrue();
-
-        Logs.grow(log, 2);
-        assertThat(rule.report(1, false, STARTING).damaged()).isFalse();
-        assertThat(new RestartRule(log, NONCE, ASSIGNMENT, 3)
-                        .report(1, false, STARTING)
-                        .damaged())
-                .isFalse();
-        assertThat(new RestartRule(log, NONCE, ASSIGNMENT + 1, 3)
-                        .report(1, false, STARTING)
-                        .damaged())
-                .as("in another seat")
-                .isTrue();
-    }
-
-    @ParameterizedTest
-    @CsvSource({"2,4,true", "2,5,false", "1,4,false"})
-    void anAppliedEntryThatALaterLeaderLackedShowsAFork(int leaderTerm, long leaderEnd, boolean forked) {
-        start(5, true);
-        while (log.applied().index() < 5) {
-            log.applyNext();
+        boolean answers() {
+            return this != DOWN && this != GIVEN_UP;
         }
-        var mark = QuorumMark.ALL_IN.with(new QuorumMark.Absence(QuorumMark.Stage.OUT, 0, leaderTerm, at(leaderEnd)));
-        assertThat(rule.showsFork(new Report(NONCE, 2, at(9), false, STARTING, mark)))
-                .isEqualTo(forked);
     }
 
-    private void hear(int replicaId, QuorumMark.Stage stage, int markedReplicaId) {
-        var mark = QuorumMark.ALL_IN.with(new QuorumMark.Absence(stage, markedReplicaId, 1, at(5)));
-        rule.onReport(replicaId, new Report(NONCE, 1, at(7), false, STARTING, mark), true);
-    }
+    /** @param entries how many its log has now. One that isn't intact may have acknowledged any. */
+    private record Member(Fate fate, int entries) {}
 
-    @ParameterizedTest
-    @CsvSource({"LEAVING,2,false", "OUT,2,true", "RETURNING,2,false", "OUT,0,false"})
-    void skipsOnlyAPeerThatTheOtherSaysIsOut(QuorumMark.Stage stage, int markedReplicaId, boolean starts) {
-        start(0, false);
-        hear(1, stage, markedReplicaId);
-        assertThat(rule.mayStart()).isEqualTo(starts);
-    }
+    private final List<QuorumMark> marks = new ArrayList<>(List.of(QuorumMark.ALL_IN, QuorumMark.ALL_IN));
+    private final Map<String, Long> verdicts = new TreeMap<>();
+    private final List<Member> group = new ArrayList<>();
+    private int replicas;
+    private int committed;
+
+    /** The peers from this one on appear in no mark, so their order doesn't matter. */
+    private int firstAlike;
 
     @ParameterizedTest
-    @CsvSource({"LEAVING,2,false", "OUT,2,false", "RETURNING,2,false", "OUT,0,true"})
-    void aNewHostWaitsUntilTheOtherAssignmentsAreIn(QuorumMark.Stage stage, int markedReplicaId, boolean starts) {
-        start(0, false);
-        rule.setMovingIn(true);
-        hear(1, stage, markedReplicaId);
-        hear(2, 1, 5, false);
-        assertThat(rule.mayStart()).isEqualTo(starts);
-    }
-
-    @Test
-    void onlyALeaderReportsEntriesThatItHasYetToSync() {
-        start(5, true);
-        assertThat(List.of(
-                        rule.report(1, true, STARTING).last(),
-                        rule.report(1, false, STARTING).last()))
-                .containsExactly(at(5), at(0));
-    }
-
-    @Test
-    void aReportWaitsForANewEpochAndForNoEntry() {
-        start(5, false);
-        List<String> sent = new ArrayList<>();
-        rule.whenReportable(() -> sent.add("beside unsynced entries"));
-        log.raiseEpoch(1, 2);
-        rule.whenReportable(() -> sent.add("beside an unsynced epoch"));
-        assertThat(sent).containsExactly("beside unsynced entries");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"5,true", "4,false"})
-    void anAcceptedLossCoversNoGreaterOne(long left, boolean starts) {
-        start(0, false);
-        rule.acceptLossBeyond(at(5));
-        hear(1, 1, 0, true);
-        hear(2, 1, left, false);
-        assertThat(List.of(rule.mayStart(), rule.isHalted())).containsExactly(starts, !starts);
-    }
-
-    /** An empty replica 0 of five. */
-    private void startInFive() {
-        log = Logs.of(new FileDisk(folder), 0);
-        rule = new RestartRule(log, NONCE, 5, 5);
-    }
-
-    @ParameterizedTest
-    @CsvSource({"1,false", "2,true"})
-    void fiveHaltOnlyIfThreeAreDamaged(int damagedPeers, boolean halts) {
-        startInFive();
-        for (int peer = 1; peer < 5; peer++) {
-            assertThat(rule.mayStart()).isFalse();
-            hear(peer, 1, peer <= damagedPeers ? 0 : 5, peer <= damagedPeers);
+    @CsvSource({"3,1111", "3,0000", "3,11112222", "3,11110000", "5,1111", "5,00", "5,1122"})
+    void noMinorityOfOldDisksAndNoNumberOfCopiesLosesACommit(int size, String history) {
+        replicas = size;
+        firstAlike = history.chars().max().orElseThrow() - '0' + 1;
+        history.chars().forEach(digit -> marks.add(advance(marks.getLast(), digit - '0')));
+        for (committed = 1; committed < marks.size(); committed++) {
+            explore(members(), 0);
         }
-        assertThat(List.of(rule.isHalted(), rule.mayStart())).containsExactly(halts, !halts);
+        System.out.println(size + " replicas, history " + history + ": " + verdicts);
+        assertThat(verdicts).containsKeys("Start", "Wait", "Halt");
     }
 
-    @ParameterizedTest
-    @CsvSource({"4,0,true", "4,3,false"})
-    void aNewHostOfFiveWaitsUntilThreeOthersAreIn(int oneOut, int otherOut, boolean starts) {
-        startInFive();
-        rule.setMovingIn(true);
-        QuorumMark mark = QuorumMark.ALL_IN;
-        for (int out : List.of(oneOut, otherOut)) {
-            mark = mark.with(new QuorumMark.Absence(QuorumMark.Stage.OUT, out, 1, at(5)));
+    private static QuorumMark advance(QuorumMark mark, int replicaId) {
+        QuorumMark.Absence absence = mark.absenceOf(replicaId);
+        return absence == null
+                ? mark.with(new QuorumMark.Absence(QuorumMark.Stage.LEAVING, replicaId, 1, at(1)))
+                : mark.advancing(absence);
+    }
+
+    /** A log may have one entry that never committed. */
+    private List<Member> members() {
+        List<Member> all = new ArrayList<>();
+        for (Fate fate : Fate.values()) {
+            int most = fate.answers() && fate != Fate.WIPED ? Math.min(committed + 1, marks.size() - 1) : 0;
+            IntStream.rangeClosed(Math.min(1, most), most).forEach(entries -> all.add(new Member(fate, entries)));
         }
-        for (int peer = 1; peer < 4; peer++) {
-            rule.onReport(peer, new Report(NONCE, 1, at(7), false, STARTING, mark), true);
+        return all;
+    }
+
+    private void explore(List<Member> choices, int least) {
+        if (group.size() == replicas) {
+            check(Archive.NONE);
+            check(Archive.SYNCHRONOUS);
+            return;
         }
-        assertThat(rule.mayStart()).isEqualTo(starts);
+        for (int choice = group.size() > firstAlike ? least : 0; choice < choices.size(); choice++) {
+            Member member = choices.get(choice);
+            if (!group.isEmpty() || (member.fate.answers() && member.fate != Fate.RUNNING)) {
+                group.add(member);
+                if (isPossible() && isPromised()) {
+                    explore(choices, choice);
+                }
+                group.removeLast();
+            }
+        }
     }
 
-    @Test
-    void aLeadersOfferGivesTheFloorAndTheTerm() {
-        startInFive();
-        rule.onOffer(new FloorOffers.Offer(NONCE, new LogPosition(4, 9)));
-
-        assertThat(log.term()).isEqualTo(4);
-        assertThat(Stream.of(8, 9).map(index -> rule.trusts(new LogPosition(4, index))))
-                .containsExactly(false, true);
+    /** Whether each commit can have been on a majority of the replicas that were in. */
+    private boolean isPossible() {
+        return IntStream.rangeClosed(1, committed)
+                .allMatch(entry -> count(each -> !marks.get(entry).excludes(each) && mayHaveHad(each, entry))
+                        >= Shard.majorityOf(replicas));
     }
 
-    @ParameterizedTest
-    @CsvSource({"true,false", "false,true"})
-    void anAbandonedPeerCountsAsLostData(boolean intact, boolean halts) {
-        start(intact ? 5 : 0, intact);
-        rule.abandon(2);
-        hear(1, 1, 5, false);
-        assertThat(List.of(rule.isHalted(), rule.mayStart())).containsExactly(halts, !halts);
+    private boolean mayHaveHad(int replicaId, int entry) {
+        return replicaId >= group.size() || !group.get(replicaId).fate.isIntact() || group.get(replicaId).entries >= entry;
+    }
+
+    /** Beside a snapshot, the rule promises nothing once most of the disks are lost or given up. */
+    private boolean isPromised() {
+        return !has(Fate.SNAPSHOT)
+                || group.stream().filter(each -> !each.fate.isIntact() && each.fate != Fate.DOWN).count()
+                        <= Shard.minorityOf(replicas);
+    }
+
+    private void check(Archive archive) {
+        RestartEvidence evidence = evidence(archive);
+        RestartVerdict verdict = RestartRule.decide(evidence);
+        verdicts.merge(verdict.getClass().getSimpleName(), 1L, Long::sum);
+        boolean starts = verdict instanceof RestartVerdict.Start;
+        if (verdict instanceof RestartVerdict.Start start) {
+            require(start.floor().max(evidence.own().last()).index() >= committed, "a commit is lost", evidence);
+            require(start.term() >= evidence.furthest().index(), "it may vote twice in a term", evidence);
+        }
+        if (verdict instanceof RestartVerdict.Wait wait) {
+            require(wait.peers().stream().allMatch(peer -> fate(peer) == Fate.DOWN), "it waits for a peer that is up", evidence);
+        }
+        long sound = count(each -> fate(each).isIntact() || fate(each) == Fate.SNAPSHOT);
+        if (!has(Fate.DOWN) && !has(Fate.GIVEN_UP) && sound >= Shard.majorityOf(replicas)) {
+            require(starts, "a whole group with a sound majority doesn't start", evidence);
+        }
+        if (archive == Archive.NONE && has(Fate.DOWN) && !has(Fate.RUNNING)) {
+            require(!starts, "after a crash of all, it starts without a peer", evidence);
+        }
+        if (archive == Archive.NONE && has(Fate.COPY) && has(Fate.GIVEN_UP) && !has(Fate.WIPED) && !has(Fate.DOWN)) {
+            require(!starts || sound >= Shard.majorityOf(replicas), "a copy helps to give up a peer", evidence);
+        }
+        if (count(each -> fate(each) == Fate.COPY) == replicas) {
+            boolean isVouchedFor = archive == Archive.SYNCHRONOUS && evidence.furthest().index() >= committed;
+            require(starts == isVouchedFor, "copies start just if an archive vouches for them", evidence);
+        }
+    }
+
+    private void require(boolean holds, String otherwise, RestartEvidence evidence) {
+        if (!holds) {
+            throw new AssertionError("%s: %s committed, %s, %s".formatted(otherwise, committed, group, evidence.setting().archive()));
+        }
+    }
+
+    /** A replica's term is the number of its entries, so a lost entry is a lost vote too. */
+    private RestartEvidence evidence(Archive archive) {
+        Map<Integer, Report> reports = new HashMap<>();
+        for (int peer = 1; peer < replicas; peer++) {
+            if (fate(peer).answers()) {
+                reports.put(peer, report(group.get(peer)));
+            }
+        }
+        Report own = report(group.getFirst());
+        Set<Integer> abandoned = IntStream.range(0, replicas).filter(each -> fate(each) == Fate.GIVEN_UP).boxed().collect(Collectors.toSet());
+        return new RestartEvidence(
+                0,
+                replicas,
+                new Own(own.term(), own.last(), LogPosition.EMPTY, own.mark(), !own.damaged(), false, own.standing().folder()),
+                reports,
+                new Setting(true, false, Move.NONE, archive, Set.of()),
+                new Consent(abandoned, null, false),
+                archive == Archive.NONE ? LogPosition.EMPTY : at(committed));
+    }
+
+    private Report report(Member member) {
+        var standing = new Report.Standing(
+                member.fate == Fate.RUNNING,
+                false,
+                member.fate == Fate.COPY ? FolderState.COPY : FolderState.UNDOUBTED,
+                at(Math.max(0, member.entries - 1)),
+                false);
+        return new Report(0, member.entries, at(member.entries), member.fate == Fate.WIPED, standing, marks.get(member.entries));
+    }
+
+    private static LogPosition at(int index) {
+        return new LogPosition(index, index);
+    }
+
+    private Fate fate(int replicaId) {
+        return group.get(replicaId).fate;
+    }
+
+    private boolean has(Fate fate) {
+        return group.stream().anyMatch(member -> member.fate == fate);
+    }
+
+    private long count(IntPredicate test) {
+        return IntStream.range(0, replicas).filter(test).count();
     }
 }

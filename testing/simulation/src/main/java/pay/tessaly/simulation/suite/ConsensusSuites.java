@@ -19,6 +19,7 @@ import pay.tessaly.simulation.fault.LeaderBugs;
 import pay.tessaly.simulation.fault.Namesakes;
 import pay.tessaly.simulation.script.Absences;
 import pay.tessaly.simulation.script.CloseCalls;
+import pay.tessaly.simulation.script.CopiedFolders;
 import pay.tessaly.simulation.script.CutMoves;
 import pay.tessaly.simulation.script.OldDisks;
 import pay.tessaly.simulation.split.SplitInALease;
@@ -110,6 +111,8 @@ public final class ConsensusSuites {
                                 time -> oneShard(TwoLost.shape(time)),
                                 world -> List.of(new OldDisks(world))),
                         5),
+                new Listed(new Suite("copies", time -> oneShard(threeNodes(time)), world -> List.of(new CopiedFolders(world))), 12),
+                new Listed(new Suite("five-copies", time -> oneShard(TwoLost.shape(time)), world -> List.of(new CopiedFolders(world))), 6),
                 new Listed(new Suite("one-failing", ConsensusSuites::threeNodes, ConsensusSuites::oneFailing), 20),
                 new Listed(new Suite("five-one-failing", TwoLost::shape, ConsensusSuites::oneFailing), 10),
                 new Listed(new Suite("cut-moves", time -> oneShard(threeNodes(time)), ConsensusSuites::cutMoves), 20),

@@ -29,6 +29,8 @@ public final class MemoryDisk implements Disk {
     private final Timeline time;
     private long syncUs;
     private final NavigableMap<String, MemoryFile> files = new TreeMap<>();
+    private final NavigableMap<String, Long> identities = new TreeMap<>();
+    private long lastIdentity = 1;
     private @Nullable NodeProcess user;
     private @Nullable LongUnaryOperator syncCostUs;
     private int stepsToPowerCut;
@@ -99,6 +101,15 @@ public final class MemoryDisk implements Disk {
     public MemoryDisk copy() {
         MemoryDisk copy = new MemoryDisk(time);
         files.forEach((name, file) -> copy.files.put(name, file.copy()));
+        copy.identities.putAll(identities);
+        copy.lastIdentity = lastIdentity;
+        return copy;
+    }
+
+    /** What {@code cp} or {@code tar} makes: the same bytes in other files. */
+    public MemoryDisk copyFiles() {
+        MemoryDisk copy = copy();
+        copy.identities.replaceAll((_, _) -> ++copy.lastIdentity);
         return copy;
     }
 
@@ -151,6 +162,7 @@ public final class MemoryDisk implements Disk {
         file.write(0, content, content.length);
         file.sync();
         files.put(name, file);
+        identities.put(name, ++lastIdentity);
         waitForDevice();
     }
 
@@ -159,6 +171,11 @@ public final class MemoryDisk implements Disk {
         step();
         files.put(to, Objects.requireNonNull(files.remove(from)));
         waitForDevice();
+    }
+
+    @Override
+    public long identity(String name) {
+        return files.containsKey(name) ? identities.getOrDefault(name, 1L) : 0;
     }
 
     @Override
@@ -175,6 +192,7 @@ public final class MemoryDisk implements Disk {
         list(name).forEach(child -> delete(name + '/' + child));
         step();
         files.remove(name);
+        identities.remove(name);
     }
 
     @Override

@@ -1,0 +1,85 @@
+package pay.tessaly.cluster.replica;
+
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.replica.PeerLink.Kind;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.cluster.store.ShardLog;
+
+/** The other side of an {@link Admission}: it answers the probes of peers that are starting, and passes on those for a third. */
+final class Referee {
+    private final Reactor reactor;
+    private final LineageCheck lineage;
+    private final int shardId;
+    private final Admission.Seat seat;
+    private final ShardLog log;
+    private final RestartGuard guard;
+    private final Probes probes;
+    private final BooleanSupplier hasArchive;
+    private final FloorOffers offers;
+
+    Referee(Reactor reactor, LineageCheck lineage, int shardId, Admission.Seat seat, RestartGuard guard, Probes probes, BooleanSupplier hasArchive) {
+        this.reactor = reactor;
+        this.lineage = lineage;
+        this.shardId = shardId;
+        this.seat = seat;
+        this.guard = guard;
+        this.probes = probes;
+        this.hasArchive = hasArchive;
+        log = seat.log();
+        offers = new FloorOffers(log);
+    }
+
+    /**
+     * It must join no two histories. One that has caught up talks to no node of another. One that is behind may be from
+     * before a fork, and agree with both sides, so it compares them.
+     */
+    void forward(int from, int to, Decoder message) {
+        Placement placement = reactor.view().placement();
+        if (guard.hasReachedFloor()
+                || lineage.vouchesFor(placement.address(shardId, from), placement.address(shardId, to))) {
+            seat.peers().forward(to, message);
+        }
+    }
+
+    /** A newcomer is answered only at the address that this node has for its name. */
+    void onProbe(PeerLink.Sender sender, int via, Decoder probe, BooleanSupplier leads, @Nullable ProposalBatcher batcher) {
+        int from = sender.replicaId();
+        long nonce = probe.number();
+        if (probe.remaining() == 0
+                || probe.text().equals(reactor.view().newest().address(shardId, from))) {
+            report(from, via, nonce, leads);
+        }
+        if (sender.holds() && via == Shard.NO_REPLICA_ID) {
+            offerFloor(from, nonce, batcher);
+        }
+    }
+
+    /** A group of three makes no offers: a commit without the asker takes all its peers, whose reports will do. */
+    private void offerFloor(int from, long nonce, @Nullable ProposalBatcher batcher) {
+        if (batcher == null || reactor.view().placement().shard(shardId).replicas() == Shard.MIN_REPLICAS) {
+            return;
+        }
+        FloorOffers.Offer offer = offers.onProbe(from, nonce);
+        if (offer != null) {
+            log.whenDurable(() -> seat.peers().send(from, Kind.FLOOR, offer));
+        } else if (offers.needsEntry(from) && !batcher.isMarking()) {
+            // The mark that is in force changes nothing.
+            batcher.mark(log.mark());
+        }
+    }
+
+    private void report(int asker, int via, long nonce, BooleanSupplier leads) {
+        guard.whenReportable(() -> {
+            boolean vouches = guard.hasReachedFloor();
+            Report.Standing standing = seat.claim().isRequired()
+                    ? new Report.Standing(
+                            vouches, !log.isClaimDurable(asker), guard.folder(), log.applied(), seat.continuity().isAssured())
+                    : Report.Standing.vouching(vouches && hasArchive.getAsBoolean());
+            probes.answer(asker, via, guard.report(nonce, leads.getAsBoolean(), standing));
+        });
+    }
+}

@@ -1,0 +1,37 @@
+# Copied folders, and the restart rule as a function
+
+**Problem.** A node on a copy of its folder looked like one that had merely restarted, unless a peer remembered better. One survivor on a copy let
+`start-without` lose every later write and exit 0. And the restart rule had eleven booleans and five callbacks, so only whole clusters could test it.
+
+**The rule** is now `RestartRule.decide`, from a record of evidence to a verdict. `RestartRuleTest` enumerates its inputs. Each replica is restarted,
+running, a snapshot, a copy, wiped, down or given up, with a log of any length, under each commit point of seven short histories of marks, with and
+without a synchronous archive.
+
+**What the enumeration found** in the first draft of the rule for copies, within a second. It didn't count an empty replica as doubted if a mark said that
+it was out. But that replica may have returned and committed with the one that is now a copy, while the third still has the old mark. No story had that.
+It also found a hole in the rule of 0.6.0: with three of five disks emptied, a lagging peer's old mark excused one of them, so the shard went on instead of halting.
+
+**How to notice a copy.**
+
+| Option | Outcome |
+| --- | --- |
+| Inode and change time of a file | Not built. `chown -R` changes that time, and Kubernetes runs it for `fsGroup`. A restart of all pods could then halt every shard |
+| **Inode and time of creation** | Chosen. `cp -a` and `tar` change them, and a new name or new permissions don't. Writing over a file keeps both, so the seal is a new file every second |
+| A random id for the folder, in its claim | Not built. A copy has the same id. A folder that returns after an empty one has held its name is found old by its peers' memory of positions |
+| One file name for the seal | A power cut between the seal and its record doubts a sound folder. It is the planted bug `seal-replaced-in-place`. Two names take turns |
+
+**When to halt.**
+
+| Option | Outcome |
+| --- | --- |
+| Only if every replica is doubted | Two copies beside a third that lagged lose what only those two had committed |
+| **If most are doubted or given up, and one is a copy** | Chosen. Moving two of three folders at once now needs an operator, even if the copies are current |
+| Trust an undoubted majority after some seconds | Not built. One snapshot beside a dead node would lose commits, and a snapshot keeps its seal |
+
+A trailing archive can't vouch for copies. A restore from it would lose more than current copies do, so `--accept-data-loss` is allowed for them, once
+a log is known to reach the archive's end.
+
+**Limits.** A file system without times of creation leaves only the inode to tell by. A copy from before level 0.7 has no seal. Nor is a copy noticed that is
+less than a second old and is put back by a tool that skips unchanged files.
+
+**Cost.** Each second, one empty file is made and one deleted, on a worker thread, beside the file that was already written as often. It wasn't measured.
