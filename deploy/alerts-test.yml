@@ -115,3 +115,19 @@ tests:
           - {labels: '{alertname="StorageDamaged"}', value: 1}
       - expr: ALERTS
         eval_time: 80m
+  - name: a wait for a dead node is one alert, which names the node, the command and the risk
+    interval: 15s
+    input_series:
+      - {series: 'tpay_shards_awaiting_node{instance="n1",node="n3"}', values: '4+0x20'}
+      - {series: 'tpay_shards_awaiting_node{instance="n2",node="n3"}', values: '4+0x20'}
+    alert_rule_test:
+      - alertname: ShardsWaitForNode
+        eval_time: 2m
+        exp_alerts:
+          - exp_labels: {severity: page, node: n3}
+            exp_annotations:
+              summary: Shards have stopped to wait for the node n3
+              description: >-
+                Start n3, which loses nothing, or run `tpay cluster start-without n3`.
+                That loses acknowledged writes if a node that is left was put back from a snapshot of its disk.
+              runbook: docs/operating/runbook.md#shardswaitfornode

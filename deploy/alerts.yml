@@ -20,6 +20,18 @@ groups:
           summary: '{{ $value }} shards have no leader'
           runbook: docs/operating/runbook.md#shardwithoutleader
 
+      - alert: ShardsWaitForNode
+        expr: 'max by (node) (tpay_shards_awaiting_node) > 0'
+        for: 30s
+        labels:
+          severity: page
+        annotations:
+          summary: 'Shards have stopped to wait for the node {{ $labels.node }}'
+          description: >-
+            Start {{ $labels.node }}, which loses nothing, or run `tpay cluster start-without {{ $labels.node }}`.
+            That loses acknowledged writes if a node that is left was put back from a snapshot of its disk.
+          runbook: docs/operating/runbook.md#shardswaitfornode
+
       - alert: ReplicaHalted
         expr: 'tpay_replicas{state="halted"} > 0'
         for: 1m

@@ -17,7 +17,7 @@ plant only-sample-polled wrong-clocks directory/ClockPoller '!clock.isInDoubt()'
 plant laggards-ignored divided-decisions api/Exchange '!laggards.isEmpty()' false
 plant old-samples-ignored divided-decisions directory/SettingsReach 'laggards.retainAll(names);' 'laggards.clear();'
 plant removed-node-rejoins removed-nodes directory/Supervisor '!heartbeat.mayJoin()' false
-plant cut-off-start-rejoins removed-nodes directory/Tenure 'nowMs - firstAskedMs > MAX_UNHEARD_MS' false
+plant removed-folder-rejoins removed-nodes directory/Tenure 'disk.read(FILE) != null' false
 plant impaired-node-leads node-health directory/Roster 'last.heartbeat.health().impaired()' false
 plant shared-trouble-impairs node-health health/OutlierDetector 'nowMs - agreedMs >= CONFIRM_MS' true
 plant directory-not-sought new-addresses directory/DirectoryLocator 'found.isEmpty()' true

@@ -2,6 +2,7 @@ package pay.tessaly.api;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.backoffice.audit.SettingActs;
@@ -11,6 +12,7 @@ import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.money.part.AuditLog.Dated;
 import pay.tessaly.money.saga.Act;
 
@@ -79,21 +81,44 @@ public record AdminActs(Exchange exchange) {
         if (act == null) {
             then.run();
         } else {
-            Dated dated =
-                    dated(SettingActs.nameFor(exchange.reactor().loop().random().nextLong()), act);
-            keep(new DirectoryCommand.Configure(
-                    exchange.reactor().loop().random().nextLong(), dated.id(), SettingActs.valueOf(dated)));
+            Dated dated = datedAnew(act);
+            keep(exchange.reactor(), dated.id(), SettingActs.valueOf(dated), () -> {});
             file(dated, then);
         }
     }
 
+    /**
+     * For a request that may be what brings the directory and the ledger back. Its record is on this node's disk before it acts.
+     *
+     * @param action runs what it is given once it has acted
+     */
+    void recordBefore(UnfiledActs unfiled, Consumer<Runnable> action, Runnable then) {
+        Act act = act("");
+        if (act == null) {
+            action.accept(then);
+        } else {
+            Dated dated = datedAnew(act);
+            unfiled.save(exchange.reactor(), dated, () -> exchange.run(() -> action.accept(() -> file(dated, then))));
+        }
+    }
+
     /** The directory keeps it while the ledger is down, and this node while the directory is down too. */
-    private void keep(DirectoryCommand.Configure setting) {
-        exchange.reactor().router().write(Shard.DIRECTORY_ID, setting, answer -> {
-            if (!(answer instanceof Answer.Ok)) {
-                exchange.reactor().loop().schedule(FILING_MS, () -> keep(setting));
+    static void keep(Reactor reactor, String id, String value, Runnable then) {
+        keep(reactor, new DirectoryCommand.Configure(reactor.loop().random().nextLong(), id, value), then);
+    }
+
+    private static void keep(Reactor reactor, DirectoryCommand.Configure setting, Runnable then) {
+        reactor.router().write(Shard.DIRECTORY_ID, setting, answer -> {
+            if (answer instanceof Answer.Ok) {
+                then.run();
+            } else {
+                reactor.loop().schedule(FILING_MS, () -> keep(reactor, setting, then));
             }
         });
+    }
+
+    private Dated datedAnew(Act act) {
+        return dated(SettingActs.nameFor(exchange.reactor().loop().random().nextLong()), act);
     }
 
     Dated dated(String id, Act act) {

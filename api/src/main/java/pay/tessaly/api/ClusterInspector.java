@@ -14,14 +14,16 @@ import pay.tessaly.cluster.route.Answer;
 
 /** What an operator needs when shards have stopped, and the directory perhaps with them: their state, and a way on. */
 public final class ClusterInspector {
-    private static final String WARNING = "if a node that is left was started on an old copy of its data folder, "
+    private static final String WARNING = "if a node that is left was put back from a snapshot of its disk, "
             + "writes that only it and the abandoned node had are lost";
 
     private final Node node;
     private final ReplicaCensus census;
+    private final UnfiledActs unfiled;
 
     public ClusterInspector(Node node) {
         this.node = node;
+        unfiled = new UnfiledActs(node);
         census =
                 new ReplicaCensus(node.scatterGather(), node.view(), node.self().name(), node.forcedStart());
         node.scatterGather().offer(census);
@@ -59,15 +61,16 @@ public final class ClusterInspector {
                                     replica -> stopped.contains(replica.shard()) && isUnableToStart(replica, status))) {
                 throw new Problem(409, "cannot_change_node", name + " is running, so no shard waits for it");
             }
-            onFirstReactor(
-                    exchange,
-                    reply -> census.startWithout(name, reply),
-                    _ -> new AdminActs(exchange)
-                            .file(() -> exchange.json(
+            new AdminActs(exchange)
+                    .recordBefore(
+                            unfiled,
+                            done -> onFirstReactor(
+                                    exchange, reply -> census.startWithout(name, reply), _ -> done.run()),
+                            () -> exchange.json(
                                     200,
                                     json -> json.writeStringProperty("name", name)
                                             .writePOJOProperty("shards", stopped)
-                                            .writeStringProperty("warning", WARNING))));
+                                            .writeStringProperty("warning", WARNING)));
         });
     }
 

@@ -34,6 +34,7 @@ import pay.tessaly.cluster.gather.ScatterGather;
 import pay.tessaly.cluster.health.ClusterClock;
 import pay.tessaly.cluster.health.SlownessChecks;
 import pay.tessaly.cluster.health.TimeWitnesses;
+import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.host.Network;
@@ -69,6 +70,7 @@ public final class Node {
 
     private final Member self;
     private final Network network;
+    private final Disk disk;
     private final Supplier<Executor> workers;
     private final View view = new View();
     private final List<Reactor> reactors = new ArrayList<>();
@@ -102,6 +104,7 @@ public final class Node {
         self = config.self();
         network = host.network();
         workers = host.workers();
+        disk = host.disk();
         lastTime = new LastTime(host.disk(), host.workers().get());
         Loop system = host.loops().getFirst();
         clock = new ClusterClock(system, view.health(), new TimeWitnesses(system, lastTime.read()));
@@ -438,6 +441,10 @@ public final class Node {
     /** A thread that runs tasks in order, behind the reactors. */
     public Executor newWorker() {
         return workers.get();
+    }
+
+    public Disk disk() {
+        return disk;
     }
 
     public SettingsReach settingsReach() {

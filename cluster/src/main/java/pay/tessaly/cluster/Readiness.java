@@ -60,7 +60,7 @@ final class Readiness {
         }
         Member listed = placement.member(self.name());
         if (listed == null || !listed.address().equals(self.address())) {
-            return "the directory has yet to admit this node; one that was removed stays out until it is started again";
+            return "the directory has yet to admit this node; one that was removed joins again only on an empty data folder";
         }
         // Until it is empty it keeps its clients, whom the others have least time for while they copy its shards.
         if (listed.state() == Member.State.REMOVED

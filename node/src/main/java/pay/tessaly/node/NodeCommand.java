@@ -155,7 +155,9 @@ public abstract class NodeCommand implements Callable<Integer> {
         boolean isNamed = consent.redeem(host, options.acceptedLosses);
         if (isNamed) {
             LOG.warn("the loss of data that halted this node's shards is accepted");
-        } else if (!options.acceptedLosses.isEmpty() && archive != null && archive.stage() != ArchiveSetting.Stage.COPYING) {
+        } else if (!options.acceptedLosses.isEmpty()
+                && archive != null
+                && archive.stage() != ArchiveSetting.Stage.COPYING) {
             LOG.error(
                     "--accept-data-loss is refused, since it would spoil the archive; use `tpay restore --take-over`");
         } else if (!options.acceptedLosses.isEmpty()) {

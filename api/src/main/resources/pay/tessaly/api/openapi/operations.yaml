@@ -90,13 +90,13 @@ calls:
     answers: {200: NodeChange}
   DELETE /v1/cluster/nodes/{name}:
     operationId: removeNode
-    summary: Take a node out, alive or dead, until it is started again
+    summary: Take a node out, alive or dead. It joins again only on an empty data folder
     answers: {200: NodeChange}
   POST /v1/cluster/nodes/{name}/start-without:
     operationId: startWithoutNode
     summary: Let the shards that wait for a dead node go on without it
     description: >-
-      If a node that is left runs on an old copy of its data folder, acknowledged writes may be lost. It applies to the
+      If a node that is left was put back from a snapshot of its disk, acknowledged writes may be lost. It applies to the
       replicas that are stuck at this moment, and needs no directory.
     answers: {200: ForcedStart}
   GET /v1/intake:

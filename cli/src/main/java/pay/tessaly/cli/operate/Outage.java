@@ -12,8 +12,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Why shards have no leader, and what an operator can do about it. */
 record Outage(ClusterReport report) {
-    static final String RISK = "If a node that is left runs on an old copy of its data folder, "
-            + "such as a restored snapshot, acknowledged writes may be lost.";
+    static final String RISK =
+            "If a node that is left was put back from a snapshot of its disk, " + "acknowledged writes may be lost.";
 
     /** One paragraph for each cause. */
     List<String> advice() {

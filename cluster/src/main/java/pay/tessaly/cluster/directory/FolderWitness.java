@@ -120,7 +120,7 @@ public final class FolderWitness implements OldFolder {
         reactor.loop().execute(() -> {
             if (mark.covers(shard)) {
                 change(new Mark(
-mark.state,
+                        mark.state,
                         Stream.concat(mark.refilled.stream(), Stream.of(shard)).toList()));
             }
         });

@@ -41,6 +41,7 @@ final class Heartbeats {
             ClusterSettings settings,
             BooleanSupplier leaving,
             LeaseRenewal renewal,
+            Tenure tenure,
             Supplier<List<Sighting>> sightings) {
         this.sightings = sightings;
         this.reactor = reactor;
@@ -49,7 +50,7 @@ final class Heartbeats {
         this.settings = settings;
         this.leaving = leaving;
         this.renewal = renewal;
-        tenure = new Tenure(self.name());
+        this.tenure = tenure;
     }
 
     static long periodMs(Placement placement) {
@@ -83,7 +84,7 @@ final class Heartbeats {
     }
 
     private boolean mayJoin() {
-        return tenure.mayJoin(reactor.view().settings().newest(), reactor.loop().nowMs());
+        return tenure.mayJoin(reactor.view().settings().newest());
     }
 
     private void learn(long digest, List<Integer> replicaIds) {

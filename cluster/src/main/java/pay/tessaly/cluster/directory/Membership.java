@@ -112,7 +112,9 @@ public final class Membership {
         reach = new SettingsReach(reactor, self, this::ping);
         folders = new FolderWitness(reactor, self.name(), disk, worker, this::send);
         locator = new DirectoryLocator(reactor.loop(), self, seeds, this::send);
-        heartbeats = new Heartbeats(reactor, self, newestLevel, clusterSettings, leaving, renewal, this::takeSightings);
+        Tenure tenure = new Tenure(self.name(), disk, worker);
+        heartbeats = new Heartbeats(
+                reactor, self, newestLevel, clusterSettings, leaving, renewal, tenure, this::takeSightings);
         peers = new GossipPeers(List.of(self.address()), 0);
         cutOff = new CutOffWatch(reactor.loop(), reactor.view(), () -> peers.sample(), this::wideSample, this::ping);
         Decoder file = Format.NODE.read(disk, FILE);
@@ -123,6 +125,7 @@ public final class Membership {
                         "the data folder belongs to the node " + name + ", not to " + self.name());
             }
             saved = Placement.read(file);
+            tenure.resume(saved);
             reactor.view().adopt(saved);
             clusterSettings.check(saved.settings());
             learn(saved);

@@ -126,7 +126,7 @@ final class Supervisor implements LeaderRole {
                 out.raw(news, 0, news.length).number(directory.placement().version()));
     }
 
-    /** A node that was removed and forgotten stays out until someone starts it again. */
+    /** A node that was removed and forgotten stays out until it is started on an empty folder. */
     private boolean isShutOut(DirectoryQuery.Heartbeat heartbeat) {
         return !heartbeat.mayJoin()
                 && directory.placement().member(heartbeat.member().name()) == null;

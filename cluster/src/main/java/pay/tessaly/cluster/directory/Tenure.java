@@ -1,42 +1,51 @@
 package pay.tessaly.cluster.directory;
 
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.placement.Placement;
 
 /**
- * Whether a node has been a member in this run of its process. The directory forgets a removed node that falls silent,
- * and so can't tell one that has thawed from one that was started again. Nothing here is saved.
+ * Whether a node has been a member on this data folder. The directory forgets a removed node that falls silent, and would take it for a
+ * newcomer when a supervisor starts it again. So only a folder that has never been a member's asks to join.
  */
 final class Tenure {
-    /**
-     * A member that starts and is cut off for long may have been removed since, rather than before. The router goes on
-     * resending an earlier heartbeat for a few seconds after this.
-     */
-    private static final long MAX_UNHEARD_MS = 5000;
+    /** The saved placement can't tell for long, since a removed node goes on to save ones that lack it. */
+    private static final String FILE = "was-member";
 
     private static final long NONE = Long.MAX_VALUE;
 
     private final String name;
-    private long firstAskedMs = NONE;
+    private final Disk disk;
+    private final Executor worker;
     private long directoryVersion = NONE;
     private boolean hasBeenMember;
+    private boolean isSaved;
 
-    Tenure(String name) {
+    Tenure(String name, Disk disk, Executor worker) {
         this.name = name;
+        this.disk = disk;
+        this.worker = worker;
+        isSaved = disk.read(FILE) != null;
+        hasBeenMember = isSaved;
+    }
+
+    /** @param saved the placement that the folder had when the node started */
+    void resume(Placement saved) {
+        hasBeenMember |= saved.isFounded() && saved.member(name) != null;
     }
 
     void onDirectory(long version) {
         directoryVersion = Math.min(directoryVersion, version);
     }
 
-    /** A placement from before the directory's first answer may list the node for an earlier run. */
-    boolean mayJoin(@Nullable Placement newest, long nowMs) {
-        firstAskedMs = Math.min(firstAskedMs, nowMs);
-        hasBeenMember |= newest != null
-                && newest.member(name) != null
-                && (directoryVersion == NONE
-                        ? nowMs - firstAskedMs > MAX_UNHEARD_MS
-                        : newest.version() >= directoryVersion);
+    /** A placement from before the directory's first answer may list the name for another folder. */
+    boolean mayJoin(@Nullable Placement newest) {
+        hasBeenMember |= newest != null && newest.member(name) != null && newest.version() >= directoryVersion;
+        if (hasBeenMember && !isSaved) {
+            isSaved = true;
+            worker.execute(() -> disk.replace(FILE, new byte[0]));
+        }
         return !hasBeenMember;
     }
 }

@@ -1,13 +1,12 @@
 package pay.tessaly.cluster.replica;
 
+import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.cluster.replica.PeerLink.Kind;
 import pay.tessaly.cluster.replica.RestartEvidence.Archive;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.FolderState;
@@ -49,7 +48,11 @@ final class Admission implements RestartGuard.Sources {
         continuity = seat.continuity;
         halt = new Halt(reactor.loop(), shared.lossConsent());
         guard = new RestartGuard(
-                seat.log, reactor.loop().random().nextLong(), shard.assignmentNumber(replicaId), shard.replicas(), this);
+                seat.log,
+                reactor.loop().random().nextLong(),
+                shard.assignmentNumber(replicaId),
+                shard.replicas(),
+                this);
         archive = new ArchiveFloor(
                 shared.archiver(),
                 reactor.loop(),
@@ -75,6 +78,19 @@ final class Admission implements RestartGuard.Sources {
 
     void retire() {
         isRetired = true;
+        reactor.view().awaitedNodes().remove(shardId);
+    }
+
+    /** If most are silent, none is named, since going on without one would start nothing. */
+    void publishAwaited() {
+        List<Integer> silent = guard.silentPeers();
+        if (silent.isEmpty() || silent.size() > Shard.minorityOf(shard().replicas())) {
+            reactor.view().awaitedNodes().remove(shardId);
+        } else {
+            reactor.view()
+                    .awaitedNodes()
+                    .put(shardId, silent.stream().map(shard()::node).toList());
+        }
     }
 
     void probe() {
@@ -106,7 +122,10 @@ final class Admission implements RestartGuard.Sources {
         if (claim.isRequired() && !guard.mayStart()) {
             continuity.onReport(from, report);
         }
-        guard.onReport(from, report, new RestartEvidence.Setting(hasPast(), waitsForAbsent(), move(), archiveKind(), running()));
+        guard.onReport(
+                from,
+                report,
+                new RestartEvidence.Setting(hasPast(), waitsForAbsent(), move(), archiveKind(), running()));
         halt.onReport(guard, shard(), archive.applies());
     }
 

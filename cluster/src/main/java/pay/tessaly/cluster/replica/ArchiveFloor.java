@@ -40,6 +40,8 @@ final class ArchiveFloor {
         this.loop = loop;
         this.shard = shard;
         this.isWanted = isWanted;
+        // This opens the store, whose first check then runs while the peers are asked, and doesn't delay the start.
+        var _ = archiver.uplink(loop);
     }
 
     /** Whether the cluster has an archive that can be restored. */

@@ -21,7 +21,14 @@ final class Referee {
     private final BooleanSupplier hasArchive;
     private final FloorOffers offers;
 
-    Referee(Reactor reactor, LineageCheck lineage, int shardId, Admission.Seat seat, RestartGuard guard, Probes probes, BooleanSupplier hasArchive) {
+    Referee(
+            Reactor reactor,
+            LineageCheck lineage,
+            int shardId,
+            Admission.Seat seat,
+            RestartGuard guard,
+            Probes probes,
+            BooleanSupplier hasArchive) {
         this.reactor = reactor;
         this.lineage = lineage;
         this.shardId = shardId;
@@ -46,7 +53,8 @@ final class Referee {
     }
 
     /** A newcomer is answered only at the address that this node has for its name. */
-    void onProbe(PeerLink.Sender sender, int via, Decoder probe, BooleanSupplier leads, @Nullable ProposalBatcher batcher) {
+    void onProbe(
+            PeerLink.Sender sender, int via, Decoder probe, BooleanSupplier leads, @Nullable ProposalBatcher batcher) {
         int from = sender.replicaId();
         long nonce = probe.number();
         if (probe.remaining() == 0
@@ -77,7 +85,11 @@ final class Referee {
             boolean vouches = guard.hasReachedFloor();
             Report.Standing standing = seat.claim().isRequired()
                     ? new Report.Standing(
-                            vouches, !log.isClaimDurable(asker), guard.folder(), log.applied(), seat.continuity().isAssured())
+                            vouches,
+                            !log.isClaimDurable(asker),
+                            guard.folder(),
+                            log.applied(),
+                            seat.continuity().isAssured())
                     : Report.Standing.vouching(vouches && hasArchive.getAsBoolean());
             probes.answer(asker, via, guard.report(nonce, leads.getAsBoolean(), standing));
         });

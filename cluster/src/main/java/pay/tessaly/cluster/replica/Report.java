@@ -51,17 +51,17 @@ record Report(long nonce, int term, LogPosition last, boolean damaged, Standing 
                     .flag(OLD, isOld())
                     .nested(COMMITTED, committed.equals(LogPosition.EMPTY) ? null : committed)
                     .flag(ASSURED, isAssured)
-.flag(COPY, folder == FolderState.COPY)
+                    .flag(COPY, folder == FolderState.COPY)
                     .end();
         }
 
         static Standing read(Decoder in) {
             var fields = TaggedFields.readIfAny(in, COPY);
- FolderState unlessCopied = fields.flag(OLD) ? FolderState.OLD : FolderState.UNDOUBTED;
+            FolderState unlessCopied = fields.flag(OLD) ? FolderState.OLD : FolderState.UNDOUBTED;
             return new Standing(
                     fields.flag(VOUCHES),
                     fields.flag(UNSAVED),
-fields.flag(COPY) ? FolderState.COPY : unlessCopied,
+                    fields.flag(COPY) ? FolderState.COPY : unlessCopied,
                     requireNonNullElse(fields.nested(COMMITTED, LogPosition::read), LogPosition.EMPTY),
                     fields.flag(ASSURED));
         }

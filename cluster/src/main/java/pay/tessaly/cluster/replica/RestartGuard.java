@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.replica;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -212,6 +213,15 @@ final class RestartGuard {
 
     boolean mayStart() {
         return floor != null;
+    }
+
+    /** The peers that have yet to answer, and without which it can't start. */
+    List<Integer> silentPeers() {
+        return floor == null && RestartRule.decide(evidence(null)) instanceof RestartVerdict.Wait wait
+                ? wait.peers().stream()
+                        .filter(peer -> !reports.containsKey(peer))
+                        .toList()
+                : List.of();
     }
 
     boolean isHalted() {

@@ -122,7 +122,8 @@ final class RestartRule {
 
     private RestartVerdict start() {
         int term = reports.values().stream().mapToInt(Report::term).reduce(own.term(), Math::max);
-        return new RestartVerdict.Start(evidence.furthestReported(), term + (lacksUnexcusedReport() ? FORCED_TERMS : 0));
+        return new RestartVerdict.Start(
+                evidence.furthestReported(), term + (lacksUnexcusedReport() ? FORCED_TERMS : 0));
     }
 
     private boolean hasPast() {
@@ -167,7 +168,8 @@ final class RestartRule {
         long saved = reports.values().stream()
                 .filter(report -> !report.standing().isUnsaved())
                 .count();
-        return saved == reports.size() || (saved >= Shard.minorityOf(replicas) && !setting.waitsForAbsent() && hasPast());
+        return saved == reports.size()
+                || (saved >= Shard.minorityOf(replicas) && !setting.waitsForAbsent() && hasPast());
     }
 
     private boolean lacksUnexcusedReport() {
@@ -259,8 +261,9 @@ final class RestartRule {
         if (replicaId == self) {
             return isDamaged();
         }
-        // This replica's own log may show that an emptied peer had returned, though every other log has it out.
-        return report == null ? !isOut(replicaId) : report.damaged() && !(isOut(replicaId) && furthestMark().saysOut(replicaId));
+        // This replica's own log may show that a peer had returned, though every other log has it out.
+        return (report == null || report.damaged())
+                && !(isOut(replicaId) && furthestMark().saysOut(replicaId));
     }
 
     /** This log's own word excuses no report. It only keeps a move that waited for its new host from counting as a lost disk. */

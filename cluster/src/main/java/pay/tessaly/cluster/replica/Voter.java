@@ -75,7 +75,8 @@ final class Voter implements Consensus.Owner {
         forks = new ForkWatch(reactor, replica, log, shardId);
         mending = new LogMending(reactor, log, claim, shardId, replica::copyFrom);
         continuity = new ContinuityWatch(reactor, peers, log, claim, shared, shard);
-        admission = new Admission(reactor, shared, shard, new Admission.Seat(replicaId, log, claim, peers, roll, continuity));
+        admission = new Admission(
+                reactor, shared, shard, new Admission.Seat(replicaId, log, claim, peers, roll, continuity));
         guard = admission.guard();
         ledMs = reactor.loop().nowMs();
         excludedUntilMs = ledMs;
@@ -180,6 +181,7 @@ final class Voter implements Consensus.Owner {
         if (!claim.isRequired() && !(guard.hasReachedFloor() && continuity.isAssured())) {
             roll.callAll();
         }
+        admission.publishAwaited();
         if (!guard.hasReachedFloor()) {
             admission.probe();
         } else if (shared.folder().isOld(shardId) && hasCaughtUp()) {
@@ -282,16 +284,17 @@ final class Voter implements Consensus.Owner {
                 }
             }
             case PROBE -> admission.referee().onProbe(sender, Shard.NO_REPLICA_ID, message, this::isLeader, batcher);
-            case PROBE_VIA -> admission.referee().onProbe(sender, peers.readReplicaId(message), message, this::isLeader, batcher);
+            case PROBE_VIA ->
+                admission.referee().onProbe(sender, peers.readReplicaId(message), message, this::isLeader, batcher);
             case FORWARD -> admission.referee().forward(from, peers.readReplicaId(message), message);
             case FLOOR -> {
                 guard.onOffer(FloorOffers.Offer.read(message));
                 startIfAllowed();
             }
             case REPORT -> {
- admission.onReport(sender, Report.read(message));
- startIfAllowed();
-}
+                admission.onReport(sender, Report.read(message));
+                startIfAllowed();
+            }
             case LEAVING -> {
                 handOver.onUnwilling(from, shard());
                 handOver.offerIfInTouch(peers, from);

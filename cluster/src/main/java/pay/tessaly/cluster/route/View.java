@@ -30,6 +30,7 @@ public final class View {
     private record Known(Placement placement, Placement newest, List<Hint> hints, int memberCount) {}
 
     private final Map<Integer, ReplicaStatus> replicas = new ConcurrentHashMap<>();
+    private final Map<Integer, List<String>> awaitedNodes = new ConcurrentHashMap<>();
     private final NodeHealth health = new NodeHealth();
     private final SettingsLease settings = new SettingsLease();
     private final ArchivedSettings archivedSettings = new ArchivedSettings();
@@ -162,6 +163,11 @@ public final class View {
 
     public ArchivedSettings archivedSettings() {
         return archivedSettings;
+    }
+
+    /** By shard, the silent nodes that alone keep this node's replica from starting. */
+    public Map<Integer, List<String>> awaitedNodes() {
+        return awaitedNodes;
     }
 
     public ShortDisks shortDisks() {

@@ -26,7 +26,8 @@ public enum Format {
     RESTORE,
     INDEX,
     OUTLINE,
-    WITNESSED;
+    WITNESSED,
+    ACT;
 
     /** A file from a later release. The node refuses to start, and changes nothing. */
     public static final class UnknownVersionException extends RuntimeException {

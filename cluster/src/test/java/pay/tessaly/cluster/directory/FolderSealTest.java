@@ -27,7 +27,8 @@ class FolderSealTest {
     }
 
     private void run(String command) throws IOException, InterruptedException {
-        Process shell = new ProcessBuilder("sh", "-c", command).directory(root.toFile()).start();
+        Process shell =
+                new ProcessBuilder("sh", "-c", command).directory(root.toFile()).start();
         assertThat(shell.waitFor()).isZero();
     }
 

@@ -28,7 +28,8 @@ class RestartGuardTest {
     private static final int ASSIGNMENT = 3;
 
     private static final Setting FOUNDING = new Setting(false, false, Move.NONE, Archive.NONE, Set.of());
-    private static final Setting MOVING_IN = new Setting(true, false, new Move(true, Shard.NO_REPLICA_ID, false), Archive.SYNCHRONOUS, Set.of());
+    private static final Setting MOVING_IN =
+            new Setting(true, false, new Move(true, Shard.NO_REPLICA_ID, false), Archive.SYNCHRONOUS, Set.of());
 
     private static final class Alone implements RestartGuard.Sources {
         @Override
@@ -67,7 +68,8 @@ class RestartGuardTest {
     }
 
     private void hear(int replicaId, int term, long lastIndex, boolean damaged) {
-        guard.onReport(replicaId, new Report(NONCE, term, at(lastIndex), damaged, STARTING, QuorumMark.ALL_IN), setting);
+        guard.onReport(
+                replicaId, new Report(NONCE, term, at(lastIndex), damaged, STARTING, QuorumMark.ALL_IN), setting);
     }
 
     @Test

@@ -115,13 +115,17 @@ class RestartRuleTest {
     }
 
     private boolean mayHaveHad(int replicaId, int entry) {
-        return replicaId >= group.size() || !group.get(replicaId).fate.isIntact() || group.get(replicaId).entries >= entry;
+        return replicaId >= group.size()
+                || !group.get(replicaId).fate.isIntact()
+                || group.get(replicaId).entries >= entry;
     }
 
     /** Beside a snapshot, the rule promises nothing once most of the disks are lost or given up. */
     private boolean isPromised() {
         return !has(Fate.SNAPSHOT)
-                || group.stream().filter(each -> !each.fate.isIntact() && each.fate != Fate.DOWN).count()
+                || group.stream()
+                                .filter(each -> !each.fate.isIntact() && each.fate != Fate.DOWN)
+                                .count()
                         <= Shard.minorityOf(replicas);
     }
 
@@ -135,7 +139,10 @@ class RestartRuleTest {
             require(start.term() >= evidence.furthest().index(), "it may vote twice in a term", evidence);
         }
         if (verdict instanceof RestartVerdict.Wait wait) {
-            require(wait.peers().stream().allMatch(peer -> fate(peer) == Fate.DOWN), "it waits for a peer that is up", evidence);
+            require(
+                    wait.peers().stream().allMatch(peer -> fate(peer) == Fate.DOWN),
+                    "it waits for a peer that is up",
+                    evidence);
         }
         long sound = count(each -> fate(each).isIntact() || fate(each) == Fate.SNAPSHOT);
         if (!has(Fate.DOWN) && !has(Fate.GIVEN_UP) && sound >= Shard.majorityOf(replicas)) {
@@ -148,14 +155,16 @@ class RestartRuleTest {
             require(!starts || sound >= Shard.majorityOf(replicas), "a copy helps to give up a peer", evidence);
         }
         if (count(each -> fate(each) == Fate.COPY) == replicas) {
-            boolean isVouchedFor = archive == Archive.SYNCHRONOUS && evidence.furthest().index() >= committed;
+            boolean isVouchedFor =
+                    archive == Archive.SYNCHRONOUS && evidence.furthest().index() >= committed;
             require(starts == isVouchedFor, "copies start just if an archive vouches for them", evidence);
         }
     }
 
     private void require(boolean holds, String otherwise, RestartEvidence evidence) {
         if (!holds) {
-            throw new AssertionError("%s: %s committed, %s, %s".formatted(otherwise, committed, group, evidence.setting().archive()));
+            throw new AssertionError("%s: %s committed, %s, %s"
+                    .formatted(otherwise, committed, group, evidence.setting().archive()));
         }
     }
 
@@ -168,11 +177,21 @@ class RestartRuleTest {
             }
         }
         Report own = report(group.getFirst());
-        Set<Integer> abandoned = IntStream.range(0, replicas).filter(each -> fate(each) == Fate.GIVEN_UP).boxed().collect(Collectors.toSet());
+        Set<Integer> abandoned = IntStream.range(0, replicas)
+                .filter(each -> fate(each) == Fate.GIVEN_UP)
+                .boxed()
+                .collect(Collectors.toSet());
         return new RestartEvidence(
                 0,
                 replicas,
-                new Own(own.term(), own.last(), LogPosition.EMPTY, own.mark(), !own.damaged(), false, own.standing().folder()),
+                new Own(
+                        own.term(),
+                        own.last(),
+                        LogPosition.EMPTY,
+                        own.mark(),
+                        !own.damaged(),
+                        false,
+                        own.standing().folder()),
                 reports,
                 new Setting(true, false, Move.NONE, archive, Set.of()),
                 new Consent(abandoned, null, false),
@@ -186,7 +205,8 @@ class RestartRuleTest {
                 member.fate == Fate.COPY ? FolderState.COPY : FolderState.UNDOUBTED,
                 at(Math.max(0, member.entries - 1)),
                 false);
-        return new Report(0, member.entries, at(member.entries), member.fate == Fate.WIPED, standing, marks.get(member.entries));
+        return new Report(
+                0, member.entries, at(member.entries), member.fate == Fate.WIPED, standing, marks.get(member.entries));
     }
 
     private static LogPosition at(int index) {

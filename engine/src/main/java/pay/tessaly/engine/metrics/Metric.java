@@ -50,7 +50,6 @@ public enum Metric {
     HEAP_USED_BYTES(Type.GAUGE, "The heap in use, garbage included."),
     HEAP_RETAINED_BYTES(Type.GAUGE, "The heap in use after each of its parts was last collected."),
     HEAP_MAX_BYTES(Type.GAUGE, "The heap's limit. A node that needs more exits."),
-    LOG_LINES_DROPPED(Type.COUNTER, "Lines of the log that were dropped, because its reader was too far behind."),
     PENDING_LEGS(Type.GAUGE, "Legs whose funds have yet to be released, on the shards that this node leads."),
     RELEASE_LAG(Type.AGE, "How long the funds that are next to be released have been due."),
     WEBHOOK_LAG(Type.AGE, "How long the oldest event that a webhook hasn't taken has been waiting.", "webhook"),
@@ -61,7 +60,9 @@ public enum Metric {
     GATEWAY_UNHEALTHY(Type.SHARED, "1 while this node passes over a gateway that isn't retired.", "gateway"),
     GATEWAY_FAILOVERS(Type.COUNTER, "Authorizations in doubt that left this gateway for another.", "gateway"),
     HISTORY_FETCHES(Type.COUNTER, "Reads of old history from the archive's store.", "result"),
-    CHECKOUT_DURATION(Type.TIMES, "Time from admission to completion, of one automatic checkout in 16.");
+    CHECKOUT_DURATION(Type.TIMES, "Time from admission to completion, of one automatic checkout in 16."),
+    LOG_LINES_DROPPED(Type.COUNTER, "Lines of the log that were dropped, because its reader was too far behind."),
+    SHARDS_AWAITING_NODE(Type.GAUGE, "Shards without a leader whose replica here waits for this silent node.", "node");
 
     static final List<Metric> ALL = List.of(values());
 

@@ -65,6 +65,12 @@ public record NodeMeters(List<Loop> loops, List<Meters> reactors, Disk disk) {
                 placement.shards().stream()
                         .filter(shard -> view.liveLeader(shard.id()) == Shard.NO_REPLICA_ID)
                         .count());
+        readings.add(Metric.SHARDS_AWAITING_NODE, 0, "");
+        view.awaitedNodes().forEach((shard, nodes) -> {
+            if (view.liveLeader(shard) == Shard.NO_REPLICA_ID) {
+                nodes.forEach(node -> readings.add(Metric.SHARDS_AWAITING_NODE, 1, node));
+            }
+        });
         readings.add(Metric.LAST_BACKUP_TIMESTAMP_SECONDS, LastBackup.timestampSeconds(placement));
         for (Intake kind : Intake.values()) {
             readings.add(Metric.INTAKE_PAUSED, kind.isPaused(placement) ? 1 : 0, Json.name(kind));

@@ -39,6 +39,29 @@ class OpenOutagesTest {
     }
 
     @Test
+    void theMetricsNameTheNodeThatShardsWaitFor() {
+        Machine dead = world.machines().getLast();
+        world.machines().forEach(Machine::kill);
+        world.machines().stream().filter(each -> each != dead).forEach(Machine::start);
+        time.passMs(5000);
+        assertThat(awaited()).containsExactly("tpay_shards_awaiting_node{node=\"" + dead.name() + "\"} 3.0");
+
+        dead.start();
+        time.passMs(5000);
+        assertThat(awaited()).isEmpty();
+    }
+
+    private List<String> awaited() {
+        return world.client()
+                .await(world.machines()::getFirst, "GET", "/metrics", "")
+                .body()
+                .asString("")
+                .lines()
+                .filter(line -> line.startsWith("tpay_shards_awaiting_node") && !line.endsWith(" 0.0"))
+                .toList();
+    }
+
+    @Test
     void aForcedStartHaltsOnAFolderThatAPeerKnowsToBeOld() {
         forceAStartOnAnOldCopy(true);
 

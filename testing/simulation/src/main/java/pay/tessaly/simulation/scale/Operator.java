@@ -64,11 +64,11 @@ public final class Operator implements Scenario {
         time.afterMs(RESTART_MS, this::restartForgotten);
     }
 
-    /** A removed node that the directory has forgotten joins only when it is started again. */
+    /** A removed node that the directory has forgotten joins only on an empty folder. */
     private void restartForgotten() {
         for (Machine machine : removed) {
             if (machine.isUp() && world.placement().orElseThrow().member(machine.name()) == null) {
-                machine.kill();
+                machine.wipe();
                 machine.start();
             }
         }

@@ -11,7 +11,7 @@ import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.Wires;
 import pay.tessaly.simulation.world.World;
 
-/** A removed node is away until the directory forgets it. It stays out when it is back, and joins once it is started again. */
+/** A removed node is away until the directory forgets it. It stays out when it is back or restarted, and joins on an empty folder. */
 public final class RemovedNodes implements Scenario {
     private final World world;
     private final Timeline time;
@@ -38,15 +38,24 @@ public final class RemovedNodes implements Scenario {
         await(placement -> placement.member(leaver.name()) == null);
         time.passMs(time.between(1, 500));
         cure.run();
+        requireOut();
+        for (int restart = 0; restart < 2; restart++) {
+            leaver.kill();
+            leaver.start();
+            requireOut();
+        }
+
+        leaver.wipe();
+        leaver.start();
+        await(placement -> placement.member(leaver.name()) != null);
+    }
+
+    private void requireOut() {
         Violation.unless(
                 !time.passUntil(() -> world.placement().orElseThrow().member(leaver.name()) != null, 15_000),
                 "%s joined again by itself",
                 leaver);
         Violation.unless(leaver.node().whyNotReady().contains("removed"), "%s doesn't say why it is out", leaver);
-
-        leaver.kill();
-        leaver.start();
-        await(placement -> placement.member(leaver.name()) != null);
     }
 
     private void remove() {

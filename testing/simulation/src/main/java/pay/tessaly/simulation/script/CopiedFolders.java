@@ -33,7 +33,8 @@ public final class CopiedFolders implements Scenario {
     @Override
     public void inspect() {
         time.passMs(SERVING_MS);
-        List<Runnable> scripts = List.of(this::mostAreCopies, this::aCopyBesideDeadNodes, this::movedByCopying, this::fewAreCopies);
+        List<Runnable> scripts =
+                List.of(this::mostAreCopies, this::aCopyBesideDeadNodes, this::movedByCopying, this::fewAreCopies);
         time.any(scripts).run();
         saves.requireKept();
     }
@@ -95,7 +96,8 @@ public final class CopiedFolders implements Scenario {
 
     /** Stops all nodes, puts these back to before a write, and returns every node's real disk. */
     private List<MemoryDisk> goBack(List<Machine> some) {
-        List<MemoryDisk> copies = some.stream().map(each -> each.disk().copyFiles()).toList();
+        List<MemoryDisk> copies =
+                some.stream().map(each -> each.disk().copyFiles()).toList();
         save();
         all.forEach(Machine::kill);
         List<MemoryDisk> real = all.stream().map(Machine::disk).toList();

@@ -111,8 +111,18 @@ public final class ConsensusSuites {
                                 time -> oneShard(TwoLost.shape(time)),
                                 world -> List.of(new OldDisks(world))),
                         5),
-                new Listed(new Suite("copies", time -> oneShard(threeNodes(time)), world -> List.of(new CopiedFolders(world))), 12),
-                new Listed(new Suite("five-copies", time -> oneShard(TwoLost.shape(time)), world -> List.of(new CopiedFolders(world))), 6),
+                new Listed(
+                        new Suite(
+                                "copies",
+                                time -> oneShard(threeNodes(time)),
+                                world -> List.of(new CopiedFolders(world))),
+                        12),
+                new Listed(
+                        new Suite(
+                                "five-copies",
+                                time -> oneShard(TwoLost.shape(time)),
+                                world -> List.of(new CopiedFolders(world))),
+                        6),
                 new Listed(new Suite("one-failing", ConsensusSuites::threeNodes, ConsensusSuites::oneFailing), 20),
                 new Listed(new Suite("five-one-failing", TwoLost::shape, ConsensusSuites::oneFailing), 10),
                 new Listed(new Suite("cut-moves", time -> oneShard(threeNodes(time)), ConsensusSuites::cutMoves), 20),

@@ -9,7 +9,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.backoffice.audit.SettingActs;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
@@ -68,7 +67,6 @@ class AdminOutagesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "audit-log-misses-admin-acts", withExceptions = AssertionError.class)
     void soDoesOneWhoseNodeStopsWhileTheDirectoryIsDownToo() {
         Machine up = api.world.machines().getFirst();
         Machine dead = api.world.machines().getLast();
