@@ -365,6 +365,12 @@ class TroubledStoreTest extends ArchivedShop {
 
     @Test
     void oneShardWithoutALeaderLeavesTheOthersProtected() {
+        // A second shard whose leader is handed back meanwhile would rightly be held back too.
+        assertThat(time.passUntil(
+                        () -> world.placement().orElseThrow().shards().stream()
+                                .allMatch(shard -> world.machine(shard.node(shard.preferred())).leads(shard.id())),
+                        60_000))
+                .isTrue();
         trail("trailing");
         int other =
                 world.placement().orElseThrow().owner(ShardKinds.LEDGER, "a").id() == 2 ? 3 : 2;
