@@ -7,4 +7,4 @@ plant copy-forgotten-at-restart copies directory/FolderWitness 'file.flag(saved.
 plant seal-replaced-in-place copies directory/FolderSeal 'isSecond ? "seal-b" : "seal-a"' '"seal-a"' 'disk.delete(fileOf(isSecond));' ''
 plant copies-start copies replica/RestartRule 'restsOnCopies && !hasSynchronousArchive()' false
 plant copy-gives-up-a-peer copies replica/RestartRule 'restsOnCopies && !hasSynchronousArchive()' 'restsOnCopies && !hasSynchronousArchive() && abandoned.isEmpty()' \
-  '|| !abandoned.isEmpty())' ')'
+  'return givesUp && ' 'return false && '

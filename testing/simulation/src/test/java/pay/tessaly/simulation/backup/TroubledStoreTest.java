@@ -368,7 +368,8 @@ class TroubledStoreTest extends ArchivedShop {
         // A second shard whose leader is handed back meanwhile would rightly be held back too.
         assertThat(time.passUntil(
                         () -> world.placement().orElseThrow().shards().stream()
-                                .allMatch(shard -> world.machine(shard.node(shard.preferred())).leads(shard.id())),
+                                .allMatch(shard -> world.machine(shard.node(shard.preferred()))
+                                        .leads(shard.id())),
                         60_000))
                 .isTrue();
         trail("trailing");
