@@ -16,7 +16,7 @@ plant out-acks-count absences raft/Replication 'if (!member.counts(from)) {' 'if
 plant out-vote-counts absences raft/Voting ' && owner.counts(voter)' ''
 plant out-stands absences raft/Voting 'owner.counts(member.replicaId()) && ' ''
 plant own-disk-excuses absences replica/RestartRule 'return isOut(peer) &&' 'return own.mark().saysOut(peer) || isOut(peer) &&' \
-  'report.mark().saysOut(peer)' '(report.mark().saysOut(peer) || own.mark().saysOut(peer))'
+  'report.mark().saysOut(peer)' '(report.mark().saysOut(peer) || own.mark().saysOut(peer))' '(isOut(replicaId) && furthestMark().saysOut(replicaId))' 'isOut(replicaId)'
 plant in-without-returning absences store/QuorumMark 'with(absence.at(Stage.RETURNING))' 'without(absence.replicaId)'
 plant new-host-unchecked absences replica/RestartRule 'return move.isOwn()' 'return false'
 plant witness-out absences replica/ReplicaHandoff '!handoffState.mark().excludes(each)' true
