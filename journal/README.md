@@ -16,7 +16,7 @@ code of its day. [The manual](../docs/README.md) describes the present, and [Arc
 
 | Subject | Entries |
 | --- | --- |
-| Replication | [The library](consensus.md), [fencing](fencing.md), [the restart rule](restart-rule.md), [a dead peer](quorum-marks.md), [five replicas](five-replicas.md), [election timeouts](election-timeouts.md), [overlapped rounds](overlapped-rounds.md), [early elections](early-elections.md), [the fault model](fault-model.md), [the time of a restart](restart-time.md) |
+| Replication | [The library](consensus.md), [fencing](fencing.md), [the restart rule](restart-rule.md), [a dead peer](quorum-marks.md), [five replicas](five-replicas.md), [election timeouts](election-timeouts.md), [overlapped rounds](overlapped-rounds.md), [early elections](early-elections.md), [copied folders](copied-folders.md), [the fault model](fault-model.md), [the time of a restart](restart-time.md) |
 | Placement | [Planning](placement.md), [moves](moves.md), [splits](splits.md), [gossip](gossip.md), [busy hand-overs](busy-handover.md), [rolling restarts](rolling-restart.md), [reshaping](reshaping.md), [the loss of a region](regions.md) |
 | Health and overload | [Unfit nodes](node-health.md), [slow nodes](slow-nodes.md), [the time of day](cluster-clock.md), [admission](admission.md), [retries](retries.md), [a bound for everything](bounds.md), [cheap refusals](cheap-refusals.md), [the budget for reads](read-budget.md), [addresses that change](addresses.md), [a node that is cut off](cut-off.md) |
 | Stored data | [Repair](repair.md), [a cluster's own copy](lineage.md), [backup](backup.md), [recovery](recovery.md), [upgrades](feature-levels.md), [the oldest peer](upgrade-floor.md), [a shard's parts](shard-parts.md), [the archive's gate](archive-gate.md), [restoring from it](restoring-the-archive.md), [a trailing archive](trailing-archive.md), [evicting old history](tiering.md) |

@@ -41,4 +41,4 @@ leader, unless it opened in the last seconds, because a new leader allows an hou
 A checkout must end in its minute, and such a gateway is the only one at which that proof rests on the search.
 
 **Test.** `CallSafetyTest`, `GivenUpCallsTest`, and `UnknownTransfers`, which watches every suite and plays the operator only where
-the rule calls for one. Its planted bugs are `new-key-unclosed` and `expired-key-sent`.
+the rule calls for one. Its planted bugs are `new-key-unclosed` and `expired-key-sent`, which 30 seeds of `faults` missed and the suite `expired-keys` finds.

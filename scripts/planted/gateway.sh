@@ -35,7 +35,7 @@ plant not-found-when-unsure overtaken-cancel route/Router 'call.undecided > 1' f
 plant trust-any-500 broken-bounds gateway/HttpGateway 'HttpAnswers.isGatewaysOwnError(response.body())' true
 plant believe-any-answer broken-bounds gateway/HttpAnswers 'fingerprint.of(operation) == expected ?' 'true ?'
 plant new-key-unclosed faults gateway/CallSafety 'canPayTwice && wanted instanceof Outwaiting' false
-plant expired-key-sent faults gateway/CallSafety 'canPayTwice && isInDoubt' false
+plant expired-key-sent expired-keys gateway/CallSafety 'canPayTwice && isInDoubt' false
 plant trust-key-ttl broken-bounds gateway/CallSafety 'GatewayProfile.TOLERATED_KEY_TTL_MS / 2' 86_400_000
 plant search-for-capture broken-bounds gateway/HttpGateway 'profile().needsSearch(call.ref().kind())' true
 plant keep-spare-hold broken-bounds gateway/HoldSearch '!spare.isEmpty()' false

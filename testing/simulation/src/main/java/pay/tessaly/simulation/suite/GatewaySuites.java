@@ -10,6 +10,7 @@ import pay.tessaly.simulation.fault.Upgrade;
 import pay.tessaly.simulation.payments.BrokenBounds;
 import pay.tessaly.simulation.payments.CrashedProofs;
 import pay.tessaly.simulation.payments.DeclaredProfile;
+import pay.tessaly.simulation.payments.ExpiredKeys;
 import pay.tessaly.simulation.payments.HandedProofs;
 import pay.tessaly.simulation.payments.StuckCalls;
 import pay.tessaly.simulation.payments.SwappedAccount;
@@ -17,6 +18,7 @@ import pay.tessaly.simulation.reconcile.OldFailures;
 import pay.tessaly.simulation.split.LateHolds;
 import pay.tessaly.simulation.suite.Suites.Listed;
 import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
 
 /** The suites in which the gateway breaks its word. The nodes believe that it keeps keys for a day. */
 public final class GatewaySuites {
@@ -43,10 +45,7 @@ public final class GatewaySuites {
                         new Listed(
                                 new Suite(
                                         "handed-proofs",
-                                        time -> Shape.small(time)
-                                                .withShards(1, 1)
-                                                .withKeyTtlMs(DAY_MS)
-                                                .withFaultyMs(1),
+                                        time -> forScript(time, DAY_MS),
                                         world -> List.of(new HandedProofs(world)),
                                         FeatureLevel.LATEST,
                                         HandedProofs::listNoCaptures),
@@ -54,21 +53,21 @@ public final class GatewaySuites {
                         new Listed(
                                 new Suite(
                                         "handed-proofs-short-keys",
-                                        time -> Shape.small(time)
-                                                .withShards(1, 1)
-                                                .withKeyTtlMs(600_000)
-                                                .withFaultyMs(1),
+                                        time -> forScript(time, 600_000),
                                         world -> List.of(new HandedProofs(world)),
                                         FeatureLevel.LATEST,
                                         HandedProofs::listNoCaptures),
                                 3),
                         new Listed(
                                 new Suite(
+                                        "expired-keys",
+                                        time -> forScript(time, 45_000),
+                                        world -> List.of(new ExpiredKeys(world))),
+                                4),
+                        new Listed(
+                                new Suite(
                                         "crashed-proofs",
-                                        time -> Shape.small(time)
-                                                .withShards(1, 1)
-                                                .withKeyTtlMs(DAY_MS)
-                                                .withFaultyMs(1),
+                                        time -> forScript(time, DAY_MS),
                                         world -> List.of(new CrashedProofs(world)),
                                         FeatureLevel.LATEST,
                                         HandedProofs::listNoCaptures),
@@ -76,10 +75,7 @@ public final class GatewaySuites {
                         new Listed(
                                 new Suite(
                                         "stuck-calls",
-                                        time -> Shape.small(time)
-                                                .withShards(1, 1)
-                                                .withKeyTtlMs(DAY_MS)
-                                                .withFaultyMs(1),
+                                        time -> forScript(time, DAY_MS),
                                         world -> List.of(new StuckCalls(world))),
                                 2),
                         new Listed(
@@ -102,10 +98,7 @@ public final class GatewaySuites {
                         new Listed(
                                 new Suite(
                                         "declared-profile",
-                                        time -> Shape.small(time)
-                                                .withShards(1, 1)
-                                                .withKeyTtlMs(DAY_MS)
-                                                .withFaultyMs(1),
+                                        time -> forScript(time, DAY_MS),
                                         world -> List.of(new DeclaredProfile(world))),
                                 2),
                         new Listed(
@@ -116,5 +109,9 @@ public final class GatewaySuites {
                                                 .withFaultyMs(1),
                                         world -> List.of(new SwappedAccount(world))),
                                 4)));
+    }
+
+    private static Shape forScript(Timeline time, long keyTtlMs) {
+        return Shape.small(time).withShards(1, 1).withKeyTtlMs(keyTtlMs).withFaultyMs(1);
     }
 }
