@@ -78,6 +78,9 @@ final class CallSafety {
     private CallState state = new LookingUp();
     private Doubt doubt = Doubt.NONE;
 
+    /** By the gateway's bounds, whatever it made would have shown by now. */
+    private boolean isLongUnseen;
+
     /**
      * It starts with a look-up or a closing, unless {@link #firstUsed} follows.
      *
@@ -373,6 +376,7 @@ final class CallSafety {
         if (isFailedByOperator()) {
             return gatewayResult.isAnswer() && askedMs >= provableAtMs() ? ending() : null;
         }
+        isLongUnseen |= absent && awaitsOperator() && askedMs >= outwaitedMs();
         long knownMs = needsWitness() ? Math.min(vouchedMs, nowMs) : nowMs;
         if (absent && state instanceof Live && nowMs >= lastSendableMs(replayWindowMs)) {
             becomeUnprovable();
@@ -512,6 +516,17 @@ final class CallSafety {
     /** Whether it could pay twice, and only the gateway or an operator can end it now. */
     boolean awaitsOperator() {
         return canPayTwice && state instanceof Unprovable;
+    }
+
+    /** An earlier leader has left it to an operator, so long ago. */
+    void resumeWaitForOperator(long waitedMs) {
+        becomeUnprovable();
+        isLongUnseen = waitedMs >= profile.untilVisibleMs();
+    }
+
+    /** Whether it awaits an operator, and only a gateway that broke its bounds could still show an operation. */
+    boolean isLeftToOperator() {
+        return isLongUnseen && awaitsOperator();
     }
 
     private Outcome.@Nullable Result ending() {

@@ -192,7 +192,14 @@ public final class GatewayScheduler {
 
     void enqueue(InFlightCall inFlightCall) {
         Priority lane = priorityOf(inFlightCall);
-        if (budget.mustQueue(lane)) {
+        if (inFlightCall.isLeftToOperator() && budget.mustQueue(lane)) {
+            // In a queue of such calls, the operator's word on one would wait for minutes.
+            if (budget.takeIdleTurn(loop.nowMs())) {
+                send(inFlightCall, lane);
+            } else {
+                inFlightCall.retry(0);
+            }
+        } else if (budget.mustQueue(lane)) {
             // A crowd's captures can queue for half a minute, and there is no time for that twice.
             sendInTurn(inFlightCall, lane, lane == Priority.CAPTURE && wasRefused(inFlightCall));
         } else if (excessRefusals >= FLOOD_REFUSALS && lane.isOfSale()) {
@@ -247,7 +254,7 @@ public final class GatewayScheduler {
             timeouts.unanswered(inFlightCall.kind, tookMs);
             // Only its next request tells a queue from an outage.
             if (!(first && mayBeInLine(inFlightCall))) {
-                setAside(inFlightCall, inFlightCall.isPending() ? State.WAITING : State.OVERDUE);
+                setAside(inFlightCall, inFlightCall.isOnlyPolled() ? State.WAITING : State.OVERDUE);
             }
         } else if (gatewayResult == GatewayResult.Nothing.STILL_RUNNING) {
             boolean isNews = false;
@@ -311,7 +318,7 @@ public final class GatewayScheduler {
         Priority lane = priorityOf(inFlightCall);
         long sinceMs = inFlightCall.call().sinceMs();
         counts.add(Count.REFUSED_AT_ONCE, lane, first ? 1 : 0);
-        if (!first && loop.wallMs() - sinceMs >= OVERDUE_MS && !inFlightCall.isPending()) {
+        if (!first && loop.wallMs() - sinceMs >= OVERDUE_MS && !inFlightCall.isOnlyPolled()) {
             move(inFlightCall, State.OVERDUE);
             counts.refusedCallOf(lane, sinceMs);
             if (lane.isTransfer() && sinceMs <= budget.oldestRefusedMs(lane)) {
@@ -399,7 +406,7 @@ public final class GatewayScheduler {
         failingUndoings += isFailingUndoing(inFlightCall) ? 1 : 0;
         counts().add(Count.OPENED, serviceOf(inFlightCall), 1);
         counts.add(State.ACTIVE, serviceOf(inFlightCall), 1);
-        if (inFlightCall.isPending() || isRepeatedUndoing(inFlightCall)) {
+        if (inFlightCall.isOnlyPolled() || isRepeatedUndoing(inFlightCall)) {
             move(inFlightCall, State.WAITING);
         }
     }

@@ -19,15 +19,6 @@ import pay.tessaly.money.saga.SpoiledKeys;
  * and from then on {@link CallSafety} says what may be sent and what is proved.
  */
 final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
-    /** How a call that is {@link Activity#SEARCHING} asks whether its operation exists. */
-    private enum Inquiry {
-        CANARY,
-        LOOK_UP,
-        CLOSING,
-        /** A look-up after a closing that has failed, as all do before a restored cluster resumes. It may find, but proves nothing. */
-        GLANCE
-    }
-
     private final CallDispatcher dispatcher;
 
     final CallSafety.Origin origin;
@@ -147,7 +138,17 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     }
 
     Priority priority() {
-        return PollSchedule.priority(kind, pendingAnswers);
+        return isLeftToOperator() ? Priority.pollOf(kind) : PollSchedule.priority(kind, pendingAnswers);
+    }
+
+    /** It may stay open for days, so its searches go as polls. Else many such calls would take a small gateway from all new ones. */
+    boolean isLeftToOperator() {
+        return safety != null && safety.isLeftToOperator();
+    }
+
+    /** Whether it waits for a bank or an operator, and not for the gateway's capacity. */
+    boolean isOnlyPolled() {
+        return isPending() || isLeftToOperator();
     }
 
     /** Whether the gateway is thought to have the operation, and to be deciding it. */
@@ -556,13 +557,16 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         startAfter(pauseMs + dispatcher.loop().random().nextLong(pauseMs / 8));
     }
 
-    private void retry(long atLeastMs) {
+    void retry(long atLeastMs) {
         if (!over) {
             if (safety != null && safety.awaitsOperator() && pending == null) {
                 dispatcher.longProofs().saveWaitForOperator(ref());
             }
             dispatcher.gatherer().release(this);
             long pauseMs = RetrySchedule.pauseMs(pauses++, dispatcher.loop().random());
+            if (isLeftToOperator()) {
+                pauseMs += PollSchedule.pauseForOperatorMs(ageMs(call()));
+            }
             long nowMs = dispatcher.loop().nowMs();
             startAfter(atLeastMs + (safety == null ? pauseMs : safety.shortenForProof(pauseMs, nowMs)));
         }

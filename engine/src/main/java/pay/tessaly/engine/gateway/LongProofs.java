@@ -110,7 +110,7 @@ record LongProofs(
             switch (saved.cause()) {
                 case STORED_ERROR -> safety.resumeProof(leftMs, stoppedMs);
                 case REJECTED -> safety.resumeRejection(leftMs, stoppedMs);
-                case UNPROVABLE -> safety.becomeUnprovable();
+                case UNPROVABLE -> safety.resumeWaitForOperator(passedMs);
                 case OPERATOR -> safety.failByOperator();
             }
         }

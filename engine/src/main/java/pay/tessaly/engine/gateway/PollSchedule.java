@@ -38,6 +38,11 @@ final class PollSchedule {
         return Math.clamp(ageMs / 2, MIN_PAUSE_MS, mostMs);
     }
 
+    /** What is added to the pauses of a call that awaits an operator, who may take days. */
+    static long pauseForOperatorMs(long ageMs) {
+        return Math.clamp(ageMs / 100, 0, MAX_PAYOUT_PAUSE_MS);
+    }
+
     /** @param pendingAnswers how often the gateway has said that the operation is pending */
     static Priority priority(Kind kind, int pendingAnswers) {
         if (pendingAnswers <= PROMPT_POLLS) {

@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.http.Request;
@@ -43,6 +45,43 @@ class PayoutOutageTest extends DoubtWorld {
         JsonNode stuck = world.client().get("/v1/stuck-transfers?limit=500");
         assertThat(stuck.path("total").asInt()).isEqualTo(PAYOUTS);
         assertThat(stuck.findValuesAsString("cause")).containsOnly("needs_operator");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void thoseThatAwaitAnOperatorLeaveASmallGatewayToNewOnes(boolean doLeadersCrash) {
+        answer(PayoutOutageTest::isPayout, STORED_ERROR);
+        payOutMany();
+        time.passMs(60_000);
+        assertThat(world.client().get("/v1/stuck-transfers?for_s=0").path("total").asInt()).isEqualTo(PAYOUTS);
+        heal();
+        world.watchGateway();
+        world.gateway().state("{\"rate\": 30}");
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(Machine::start);
+        time.passMs(120_000);
+        if (doLeadersCrash) {
+            crashLeaders();
+            time.passMs(10_000);
+        }
+        List<Integer> statuses = new ArrayList<>();
+
+        for (int number = 0; number < 10; number++) {
+            world.client()
+                    .call(
+                            "PUT",
+                            PAYOUT + "new" + number,
+                            "{\"currency\": \"USD\", \"amount\": 1}",
+                            reply -> statuses.add(reply.status()));
+            time.passMs(1000);
+        }
+        time.passMs(5000);
+
+        assertThat(statuses).hasSize(10).containsOnly(202);
+        assertThat(made(OperationType.PAYOUT)).hasSize(10);
+        settleAsFailed("p:a:p7:1");
+        time.passMs(60_000);
+        assertThat(status(PAYOUT + 7)).isEqualTo("failed");
     }
 
     @Test
