@@ -61,6 +61,9 @@ public final class Readings implements Encodable {
 
     /** Drops the metrics that a node of this level can't read, since they are sent by their number. */
     public Readings keepKnownAt(FeatureLevel level) {
+        if (!level.atLeast(FeatureLevel.V0_7)) {
+            values.keySet().removeIf(metric -> metric.compareTo(Metric.CHECKOUT_DURATION) > 0);
+        }
         if (!level.atLeast(FeatureLevel.V0_5)) {
             values.keySet().removeIf(metric -> metric.compareTo(Metric.WEBHOOK_LAG) > 0);
         }

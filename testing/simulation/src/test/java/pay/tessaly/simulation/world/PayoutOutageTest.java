@@ -53,7 +53,11 @@ class PayoutOutageTest extends DoubtWorld {
         answer(PayoutOutageTest::isPayout, STORED_ERROR);
         payOutMany();
         time.passMs(60_000);
-        assertThat(world.client().get("/v1/stuck-transfers?for_s=0").path("total").asInt()).isEqualTo(PAYOUTS);
+        assertThat(world.client()
+                        .get("/v1/stuck-transfers?for_s=0")
+                        .path("total")
+                        .asInt())
+                .isEqualTo(PAYOUTS);
         heal();
         world.watchGateway();
         world.gateway().state("{\"rate\": 30}");
