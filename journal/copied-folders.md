@@ -35,3 +35,8 @@ a log is known to reach the archive's end.
 less than a second old and is put back by a tool that skips unchanged files.
 
 **Cost.** Each second, one empty file is made and one deleted, on a worker thread, beside the file that was already written as often. It wasn't measured.
+
+**A false alarm of the simulation's.** With the seal, at least three of 40 seeds of `decisions` and one of `node-health` called a healthy disk slow.
+We first suspected that the seal was written by the log's thread, but it has its own. The simulation keeps blocked threads on one stack, so a sync
+ends only after all that began during it, on any machine, and the seals had made those common. These two suites now keep syncs apart, with their
+checks unchanged. What the seal's syncs cost on a real disk is not measured.

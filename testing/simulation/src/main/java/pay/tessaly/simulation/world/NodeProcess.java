@@ -19,9 +19,6 @@ final class NodeProcess {
     private static final int TASKS_PER_TURN = 32;
     private static final long CPU_READING_US = 2;
 
-    /** A blocked thread keeps its frames on the one real stack. */
-    private static final int MAX_BLOCKED_THREADS = 6;
-
     private final Timeline time;
     private final String name;
     private final List<Strand> strands = new ArrayList<>();
@@ -80,12 +77,12 @@ final class NodeProcess {
 
     /** Called inside a disk operation: the rest of the world goes on meanwhile. */
     void block(long durationUs) {
-        block(durationUs, MAX_BLOCKED_THREADS);
+        block(durationUs, time.mostBlockedThreads);
     }
 
     /** For a device that has booked this time. A thread that went on at once could book more, as no real one can. */
     void blockForDevice(long durationUs) {
-        block(durationUs, durationUs > 0 ? Integer.MAX_VALUE : MAX_BLOCKED_THREADS);
+        block(durationUs, durationUs > 0 ? Integer.MAX_VALUE : time.mostBlockedThreads);
     }
 
     private void block(long durationUs, int mostBlocked) {

@@ -38,10 +38,21 @@ public final class Timeline {
     /** How many simulated threads are in the middle of a blocking call. */
     int blockedThreads;
 
+    /** A blocked thread keeps its frames on the one real stack. */
+    int mostBlockedThreads = 6;
+
     public Timeline(long seed, @Nullable Consumer<String> trace) {
         this.seed = seed;
         random = new SplittableRandom(seed);
         this.trace = trace;
+    }
+
+    /**
+     * A blocked thread goes on only after all that blocked later, on any machine, so their syncs would lengthen its own. For a
+     * scenario that judges the checks of disks, a sync that starts during another takes no time.
+     */
+    public void keepSyncsApart() {
+        mostBlockedThreads = 1;
     }
 
     public long nowUs() {
