@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -119,10 +120,13 @@ class ShopperDeadlinesTest extends ShopWorld {
     @CsvSource({"100, 2000", "1500, 4000"})
     void unevenAnswersPassForNoQueue(int p50, int p99) {
         world.gateway().setWeather(Weather.parse("{\"latency_ms\": {\"p50\": %d, \"p99\": %d}}".formatted(p50, p99)));
-        List<Reply> waiting = offerShoppers(1200, 50, 10);
+        offerShoppers(1200, 50, 10);
         time.passMs(90_000);
 
-        assertThat(waiting.size()).isEqualTo(1200);
+        // The client hangs up after 10 s, which the gateway's slowest answers outlast. A refused order would read 404.
+        assertThat(IntStream.range(0, 1200))
+                .map(i -> world.client().get("/v1/checkouts/w" + i).path("status").asString())
+                .containsOnly("requires_action");
     }
 
     @Test
