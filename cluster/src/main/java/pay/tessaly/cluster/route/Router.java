@@ -352,7 +352,9 @@ public final class Router {
         call.ifPutOff.run();
         call.ifPutOff = () -> {};
         call.replicaId = Shard.NO_REPLICA_ID;
-        call.putOffUntilMs = loop.nowMs() + Math.min(SWEEP_MS + waitedMs / 8, MAX_PUT_OFF_MS - waitedMs);
+        // If the pauses only grew, newer calls would take each place that comes free, and the oldest would be refused.
+        long leftMs = MAX_PUT_OFF_MS - waitedMs;
+        call.putOffUntilMs = loop.nowMs() + Math.min(SWEEP_MS + Math.min(waitedMs, leftMs) / 8, leftMs);
     }
 
     /** Takes a hint that the peer has died. */

@@ -125,7 +125,8 @@ class ShopperDeadlinesTest extends ShopWorld {
 
         // The client hangs up after 10 s, which the gateway's slowest answers outlast. A refused order would read 404.
         assertThat(IntStream.range(0, 1200))
-                .map(i -> world.client().get("/v1/checkouts/w" + i).path("status").asString())
+                .map(i ->
+                        world.client().get("/v1/checkouts/w" + i).path("status").asString())
                 .containsOnly("requires_action");
     }
 
