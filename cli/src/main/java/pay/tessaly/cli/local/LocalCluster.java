@@ -213,10 +213,9 @@ public final class LocalCluster implements Closeable {
         arguments.addAll(more);
         if (spec.lasting()) {
             arguments.add("--state=" + spec.folder().resolve("gateway.state"));
-        } else {
-            // Started again, it has forgotten everything, but the nodes would refuse another account.
-            arguments.add("--account=acct-local-" + spec.ports().gateway());
         }
+        // A gateway that was killed has saved no state, and the nodes would refuse another account for good.
+        arguments.add("--account=acct-local-" + spec.ports().gateway());
         return arguments;
     }
 
