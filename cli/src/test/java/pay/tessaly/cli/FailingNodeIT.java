@@ -55,6 +55,8 @@ class FailingNodeIT {
     @Test
     @Order(1)
     void aDeposedOwnerStartsNoCallWhenItWakes() throws Exception {
+        showTheGatewaysPace();
+        long callsAtStart = paymentCalls();
         for (int number = 0; number < OPEN_CHECKOUTS; number++) {
             String path = "/v1/checkouts/c" + number + "?wait=5&until=authorized";
             SmallCluster.await(
@@ -75,7 +77,7 @@ class FailingNodeIT {
         long firstWave = paymentCalls();
         SmallCluster.await(
                 "the next wave begins",
-                () -> paymentCalls() > Math.max(firstWave, OPEN_CHECKOUTS * (LEGS + 1)) + 4 * LEGS);
+                () -> paymentCalls() > Math.max(firstWave, callsAtStart + OPEN_CHECKOUTS * (LEGS + 1)) + 4 * LEGS);
         cluster.node(3).process().pause();
         long callsBefore;
         try {
@@ -101,6 +103,20 @@ class FailingNodeIT {
         System.out.printf("Frozen with %d open calls, the owner made %d after waking.%n", owned, callsAfterWaking);
         assertThat(callsAfterWaking).isLessThanOrEqualTo(MAX_CALLS_AFTER_WAKING);
         cluster.gateway().require("PUT", "/sim/key-check", "{\"enabled\": true}");
+    }
+
+    /** Once calls are overdue, a node that has seen no pace takes only 360, which is less than the busiest shard's captures. */
+    private void showTheGatewaysPace() throws Exception {
+        String cart = MANUAL_CART.replace("manual", "automatic");
+        for (int number = 0; number < OPEN_CHECKOUTS; number++) {
+            cluster.api(1).send("PUT", "/v1/checkouts/sold" + number, cart);
+        }
+        for (int number = 0; number < OPEN_CHECKOUTS; number++) {
+            String path = "/v1/checkouts/sold" + number + "?wait=5";
+            SmallCluster.await(
+                    path + " completes",
+                    () -> cluster.api(1).send("PUT", path, cart).text().contains("\"completed\""));
+        }
     }
 
     private void awaitLeadingAgain() throws Exception {
