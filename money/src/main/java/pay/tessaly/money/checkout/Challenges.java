@@ -45,7 +45,8 @@ public final class Challenges {
         }
         Step authorization = checkout.steps().authorization();
         if (authorization.isOpen() && authorization.attempt() == asked.ref().attempt()) {
-            checkout.await(Challenge.begin(asked.operation(), asked.url(), allowed.timeoutS(), context), context);
+            CheckoutSignals.await(
+                    checkout, Challenge.begin(asked.operation(), asked.url(), allowed.timeoutS(), context), context);
             context.effects().settled(asked.ref());
             save(checkout, checkout.awaitsShopper(), BEGUN, context);
         }
@@ -67,11 +68,11 @@ public final class Challenges {
             boolean isDecline = outcome.result() == Outcome.Result.DECLINED
                     && context.level().atLeast(FeatureLevel.V0_7);
             if (isDecline || !challenge.hasExpired(context.nowMs())) {
-                waiting.endWait(outcome, context);
+                CheckoutSignals.endWait(waiting, outcome, context);
             } else if (outcome.result() == Outcome.Result.SUCCEEDED) {
                 return Verdict.OK;
             } else {
-                waiting.expire(context);
+                CheckoutSignals.expire(waiting, context);
             }
             save(waiting, waiting.reason() == Checkout.Reason.NONE, PASSED, context);
         }
@@ -83,8 +84,10 @@ public final class Challenges {
         Checkout checkout = shard.findIdle(id);
         Challenge challenge = checkout == null ? null : checkout.challenge();
         if (checkout != null && challenge != null) {
-            checkout.endWait(
-                    new Outcome(authorizationOf(checkout), Outcome.Result.SUCCEEDED, challenge.operation()), context);
+            CheckoutSignals.endWait(
+                    checkout,
+                    new Outcome(authorizationOf(checkout), Outcome.Result.SUCCEEDED, challenge.operation()),
+                    context);
             save(checkout, true, PASSED, context);
         }
         return Verdict.OK;

@@ -1,6 +1,5 @@
 package pay.tessaly.money.checkout;
 
-import static java.util.Objects.requireNonNull;
 import static pay.tessaly.money.checkout.CheckoutSteps.NO_LEG;
 
 import java.util.List;
@@ -10,28 +9,20 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.Text;
-import pay.tessaly.money.journal.Deferral;
-import pay.tessaly.money.journal.Entry;
-import pay.tessaly.money.journal.EntryKind;
-import pay.tessaly.money.journal.Funding;
-import pay.tessaly.money.journal.Split;
-import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.GatewaySet;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Origin;
-import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Requester;
 import pay.tessaly.money.saga.Saga;
-import pay.tessaly.money.saga.Step;
 import pay.tessaly.money.saga.Steps;
 import pay.tessaly.money.saga.Stored;
-import pay.tessaly.money.saga.Verdict;
 
 /**
- * The checkout saga. Every event records a fact and then calls {@link #advance}, which holds all the transitions.
+ * The checkout saga. Every event records a fact, in {@link CheckoutSignals}, {@link StepOutcomes} or {@link CheckoutEntries},
+ * and then calls {@link #advance}, which holds all the transitions.
  *
  * <pre>
  * AUTHORIZING ─► HELD ─► CAPTURING ─► POSTING ─► COMPLETED
@@ -155,70 +146,6 @@ public final class Checkout implements Saga {
         return createdAtMs + (order.manualCapture() ? MANUAL_HOLD_MS : order.timeoutS() * 1000L);
     }
 
-    Verdict cancel(Reason why, Context context) {
-        if (phase == Phase.POSTING
-                || phase == Phase.COMPLETED
-                || (steps.perLeg != null && steps.perLeg.soldAmount() > 0)) {
-            return Verdict.ALREADY_COMPLETED;
-        }
-        if (phase.isUndecided()) {
-            HiddenUndoing.giveUp(this, why, context);
-            advance(context);
-            context.effects().accepted(act("checkout.canceled"));
-        }
-        return Verdict.OK;
-    }
-
-    private Act act(String type) {
-        return Act.of(type, "").about(id, "");
-    }
-
-    Verdict capture(Context context) {
-        if (!captureAsked && phase.isUndecided()) {
-            captureAsked = true;
-            context.effects().acceptedUnlessBy(keyName.toString(), act("checkout.captured"));
-            if (order.manualCapture()) {
-                deadlineMs = context.nowMs() + order.timeoutS() * 1000L;
-            }
-            advance(context);
-        }
-        return captureAsked || reason() == Reason.NONE ? Verdict.OK : Verdict.ALREADY_COMPENSATED;
-    }
-
-    /** Its shopper wasn't done, or the gateway couldn't be asked. However late this is applied, it gives nothing up. */
-    Verdict lookLater(Context context) {
-        if (steps.challenge != null && context.nowMs() >= dueMs()) {
-            steps.challenge = steps.challenge.lookedAt(context);
-        }
-        return Verdict.OK;
-    }
-
-    Verdict expire(Context context) {
-        if (context.nowMs() >= (steps.challenge == null ? dueMs() : steps.challenge.expiresAtMs())) {
-            if (phase == Phase.HELD && steps.perLeg != null) {
-                steps.perLeg.expire(context);
-            } else {
-                HiddenUndoing.giveUp(this, Reason.TIMED_OUT, context);
-            }
-            advance(context);
-        }
-        return Verdict.OK;
-    }
-
-    void await(Challenge challenge, Context context) {
-        steps.challenge = challenge;
-        advance(context);
-    }
-
-    /** The time that its shopper took doesn't count against its timeout. */
-    void endWait(Outcome authorization, Context context) {
-        steps.challenge = null;
-        if (!order.manualCapture() || captureAsked) {
-            deadlineMs = context.nowMs() + order.timeoutS() * 1000L;
-        }
-        settle(authorization, context);
-    }
-
     /** Null unless it {@link #awaitsShopper}. */
     public @Nullable Challenge challenge() {
         return steps.challenge;
@@ -226,68 +153,6 @@ public final class Checkout implements Saga {
 
     public boolean awaitsShopper() {
         return steps.challenge != null;
-    }
-
-    boolean settle(Outcome outcome, Context context) {
-        Kind kind = outcome.ref().kind();
-        int leg = order.legOf(outcome.ref().part());
-        Step step = steps.find(kind, leg);
-        boolean isNews = step != null && step.settle(outcome, context.nowMs());
-        if (isNews) {
-            follow(kind, leg, context);
-        }
-        return isNews;
-    }
-
-    /** Like {@link #settle}, for a capture that has succeeded. */
-    boolean captured(Text seller, int attempt, Text operation, Context context) {
-        int leg = order.legOf(seller);
-        boolean isNews = leg != NO_LEG
-                && steps.capture(leg).settle(attempt, Outcome.Result.SUCCEEDED, operation, Text.EMPTY, context.nowMs());
-        if (isNews) {
-            follow(Kind.CAPTURE, leg, context);
-        }
-        return isNews;
-    }
-
-    /** Acts on the outcome that a step has just taken. */
-    private void follow(Kind kind, int leg, Context context) {
-        Step step = requireNonNull(steps.find(kind, leg));
-        HiddenUndoing.settled(this, kind, step);
-        if (kind == Kind.CAPTURE && step.isOpen()) {
-            steps.skipLostKeys(leg, context);
-        }
-        if (leg != NO_LEG && steps.reversal(leg).isReduced()) {
-            context.clawbacks().review(this, leg, false, context);
-        }
-        if ((kind == Kind.REVERSAL && !step.hasSucceeded() && !Compensation.isReversalDue(this, leg))
-                || (kind == Kind.CAPTURE && Compensation.wasNeverMade(this, step, context))) {
-            step.waive();
-        } else if (step.isOpen()) {
-            steps.ifOpen(kind, leg, context.effects()::opened);
-        } else if (step.isDeclined() && (kind == Kind.VOID || kind == Kind.REVERSAL)) {
-            steps.open(kind, leg, context);
-        } else if (step.isDeclined() && (kind == Kind.AUTHORIZATION || steps.perLeg == null)) {
-            HiddenUndoing.giveUp(
-                    this,
-                    kind == Kind.AUTHORIZATION ? Reason.AUTHORIZATION_DECLINED : Reason.CAPTURE_DECLINED,
-                    context);
-        } else if (kind == Kind.REVERSAL) {
-            post(EntryKind.CAPTURE_REVERSED, leg, step, context);
-        }
-        advance(context);
-    }
-
-    /** The ledger has acknowledged one of this checkout's entries. Returns whether that changed it. */
-    boolean posted(Outbox.Owed owed, Context context) {
-        unposted--;
-        if (steps.perLeg != null) {
-            steps.perLeg.posted(order.legOf(owed.entry().seller()), context);
-        } else if (unposted > 0) {
-            return false;
-        }
-        advance(context);
-        return true;
     }
 
     /** A leg that is posting will be sold, and its sale is ahead of any refund in the seller's outbox queue. */
@@ -359,16 +224,6 @@ public final class Checkout implements Saga {
         versionOnceRestated = stored + 2;
     }
 
-    /** The gateway has taken back some of a capture, or given that up. One that failed can't be part of a sale. */
-    void clawedBack(boolean captureFailed, Context context) {
-        if (phase.isUndecided() || phase == Phase.UNDOING) {
-            if (captureFailed && steps.perLeg == null) {
-                HiddenUndoing.giveUp(this, Reason.CAPTURE_DECLINED, context);
-            }
-            advance(context);
-        }
-    }
-
     /** Whether a leader may send its captures, or may have sent them, before the authorization's outcome commits. */
     public boolean mayCaptureEarly(FeatureLevel level) {
         return level.atLeast(FeatureLevel.V0_3)
@@ -436,37 +291,6 @@ public final class Checkout implements Saga {
                 context.clawbacks().review(this, leg, false, context);
             }
         }
-    }
-
-    void postSale(int leg, Context context) {
-        if (steps.reversal(leg).isReduced()) {
-            context.clawbacks().review(this, leg, true, context);
-        }
-        post(EntryKind.SALE, leg, steps.capture(leg), context);
-    }
-
-    void post(EntryKind kind, int leg, Step step, Context context) {
-        Funding sources = steps.soldFunding(leg);
-        boolean isWhole = kind == EntryKind.SALE || (step.withheld() == 0 && sources.isEmpty());
-        Split split = isWhole ? steps.soldSplit(leg) : Split.whole(soldCard(leg) - step.withheld());
-        unposted++;
-        Deferral deferral = kind == EntryKind.SALE ? order.deferral(leg) : null;
-        Funding funding = kind == EntryKind.SALE ? sources : Funding.NONE;
-        Origin origin = Origin.UNKNOWN.at(gateway());
-        context.post(
-                new Entry(
-                        kind,
-                        order.seller(leg),
-                        order.currencyText(),
-                        split,
-                        keyText(),
-                        Text.EMPTY,
-                        step.operationText(),
-                        deferral,
-                        origin,
-                        funding,
-                        0),
-                this);
     }
 
     @Override

@@ -170,7 +170,7 @@ public final class Clawbacks {
                             .at(checkout.gateway()),
                     null);
         }
-        checkout.clawedBack(fact.kind == Kind.CAPTURE_FAILURE, context);
+        StepOutcomes.clawedBack(checkout, fact.kind == Kind.CAPTURE_FAILURE, context);
         if (reversal.isOutdated()) {
             context.effects()
                     .outdated(new OperationRef(

@@ -37,7 +37,7 @@ final class Compensation {
                 reversal.markDoneBefore();
             }
             if (steps.capture(leg).hasSucceeded() && reversal.isUnused()) {
-                checkout.post(EntryKind.CAPTURE_HELD, leg, steps.capture(leg), context);
+                CheckoutEntries.post(checkout, EntryKind.CAPTURE_HELD, leg, steps.capture(leg), context);
                 reversal.waive();
             }
             if (reversal.isWaived() && isReversalDue(checkout, leg)) {

@@ -121,7 +121,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
             case CheckoutCommand.Resume(String id) -> change(id, _ -> Verdict.OK, context);
             case CheckoutCommand.PassedInTime(String id) -> challenges.passedInTime(id, context);
             case CheckoutCommand.Undo(String id, Checkout.Reason reason) ->
-                change(id, checkout -> checkout.cancel(reason, context), context);
+                change(id, checkout -> CheckoutSignals.cancel(checkout, reason, context), context);
             case CheckoutCommand.WakeDue(boolean urgent, int limit) -> {
                 checkouts.wakeDue(urgent, nowMs, limit, ownership::owns, context.effects());
                 yield Verdict.OK;
@@ -178,7 +178,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
             return settle(legs.id(), legs.outcomes(), context);
         }
         if (legs.visit((seller, attempt, operation) -> {
-            boolean isNews = checkout.captured(seller, attempt, operation, context);
+            boolean isNews = StepOutcomes.captured(checkout, seller, attempt, operation, context);
             if (isNews && context.effects().areWanted()) {
                 context.effects().settled(legs.ref(seller, attempt));
             }
@@ -197,7 +197,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
         boolean changed = false;
         for (Outcome told : outcomes) {
             Outcome outcome = judge(told, checkout, context.nowMs());
-            if (checkout.settle(outcome, context)) {
+            if (StepOutcomes.settle(checkout, outcome, context)) {
                 context.effects().settled(outcome.ref());
                 SpareOperation.keepIfReplaced(outcome, refundable.history(), level);
                 changed = true;
@@ -242,7 +242,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
 
     /** One that waits for the ledger is never packed, so there is one object for it, and its count needs no saving. */
     private void posted(Checkout checkout, Outbox.Owed owed, Context context) {
-        if (checkout.posted(owed, context)) {
+        if (CheckoutEntries.posted(checkout, owed, context)) {
             changed(checkout, context);
         }
     }
@@ -298,10 +298,10 @@ public final class Orchestrator implements SagaStateMachine, Part {
             return agrees ? Verdict.OK : Verdict.CAPTURED_PER_LEG;
         }
         return switch (action) {
-            case CANCEL -> checkout.cancel(Checkout.Reason.CANCELED, context);
-            case CAPTURE -> checkout.capture(context);
-            case EXPIRE -> checkout.expire(context);
-            case LOOK_LATER -> checkout.lookLater(context);
+            case CANCEL -> CheckoutSignals.cancel(checkout, Checkout.Reason.CANCELED, context);
+            case CAPTURE -> CheckoutSignals.capture(checkout, context);
+            case EXPIRE -> CheckoutSignals.expire(checkout, context);
+            case LOOK_LATER -> CheckoutSignals.lookLater(checkout, context);
             case SHOW_UNDOING -> HiddenUndoing.showAtOnce(checkout, context);
             case DOUBT_CAPTURES -> HiddenUndoing.doubtCaptures(checkout, context);
         };

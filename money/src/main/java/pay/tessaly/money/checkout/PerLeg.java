@@ -217,7 +217,7 @@ public final class PerLeg implements Encodable {
             if (state(leg) == State.CAPTURING) {
                 Step capture = steps.capture(leg);
                 if (steps.isPaid(leg)) {
-                    checkout.postSale(leg, context);
+                    CheckoutEntries.postSale(checkout, leg, context);
                     legs.get(leg).state = State.POSTING;
                 } else if (capture.isUnused()) {
                     steps.open(Kind.CAPTURE, leg, context);

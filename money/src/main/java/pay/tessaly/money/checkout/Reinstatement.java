@@ -157,7 +157,7 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
                 settleUnmade(Kind.CAPTURE, leg, Outcome.Result.DECLINED);
             } else if (soldNothing(voiding)) {
                 // It may have a row, if its failure overtook its success.
-                checkout.settle(capture.asDeclined().outcome(attemptOf(Kind.CAPTURE, leg)), context);
+                StepOutcomes.settle(checkout, capture.asDeclined().outcome(attemptOf(Kind.CAPTURE, leg)), context);
             } else {
                 settle(Kind.CAPTURE, leg);
             }
@@ -175,7 +175,8 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
     private void settleHold() {
         Trace hold = find(Kind.AUTHORIZATION, NO_LEG);
         if (checkout.awaitsShopper() && hold != null) {
-            checkout.endWait(hold.outcome(steps().authorization().attempt()), context);
+            CheckoutSignals.endWait(
+                    checkout, hold.outcome(steps().authorization().attempt()), context);
         } else {
             settle(Kind.AUTHORIZATION, NO_LEG);
         }
@@ -224,7 +225,7 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
         }
         Trace first = find(Kind.REVERSAL, leg);
         if (first != null && capture.hasSucceeded() && reversal.isUnused()) {
-            checkout.post(EntryKind.CAPTURE_HELD, leg, capture, context);
+            CheckoutEntries.post(checkout, EntryKind.CAPTURE_HELD, leg, capture, context);
             reopen(leg, first);
         }
     }
@@ -242,7 +243,7 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
         if (checkout.phase() == Phase.UNDOING && !reversal.isUnused() && !reversal.hasSucceeded() && !isPast) {
             reopen(leg, attempt);
             if (attempt.status() != Trace.Status.PENDING) {
-                checkout.settle(attempt.outcome(reversal.attempt()), context);
+                StepOutcomes.settle(checkout, attempt.outcome(reversal.attempt()), context);
             }
         }
     }
@@ -288,12 +289,12 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
     private void settle(Kind kind, int leg) {
         Trace shown = find(kind, leg);
         if (shown != null && shown.status() != Trace.Status.PENDING) {
-            checkout.settle(shown.outcome(attemptOf(kind, leg)), context);
+            StepOutcomes.settle(checkout, shown.outcome(attemptOf(kind, leg)), context);
         }
     }
 
     private void settleUnmade(Kind kind, int leg, Outcome.Result result) {
-        checkout.settle(unmade(kind, leg, result), context);
+        StepOutcomes.settle(checkout, unmade(kind, leg, result), context);
     }
 
     private Outcome unmade(Kind kind, int leg, Outcome.Result result) {

@@ -29,7 +29,7 @@ final class WholeCapture {
     /** Sellers are credited only now, so money that may still be given back can never be paid out. */
     static Phase postSales(Checkout checkout, Context context) {
         for (int leg = 0; leg < checkout.order().legCount(); leg++) {
-            checkout.postSale(leg, context);
+            CheckoutEntries.postSale(checkout, leg, context);
         }
         return Phase.POSTING;
     }
