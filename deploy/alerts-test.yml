@@ -26,6 +26,8 @@ tests:
       - {series: 'tpay_storage_damage_total{part="log"}', values: '1+0x200'}
       - {series: 'tpay_reconciliation_lag_seconds', values: '12+0x200'}
       - {series: 'tpay_disk_free_bytes', values: '100000000000+0x200'}
+      - {series: 'tpay_filter_bytes', values: '100000000+100000x200'}
+      - {series: 'tpay_filter_room_bytes', values: '1000000000+0x200'}
       - {series: 'tpay_health_check_failing{check="clock"}', values: '0+0x200'}
       - {series: 'tpay_intake_paused{kind="checkouts"}', values: '0+0x200'}
       - {series: 'tpay_certificate_expiry_timestamp_seconds', values: '30000000+0x200'}
@@ -62,6 +64,8 @@ tests:
       - {series: 'tpay_reconciliation_lag_seconds', values: '0+60x200'}
       - {series: 'tpay_webhook_lag_seconds{webhook="orders"}', values: '0+60x200'}
       - {series: 'tpay_disk_free_bytes', values: '1000000+0x200'}
+      - {series: 'tpay_filter_bytes', values: '800000000+0x200'}
+      - {series: 'tpay_filter_room_bytes', values: '1000000000+0x200'}
       - {series: 'tpay_health_check_failing{check="clock"}', values: '1+0x200'}
       - {series: 'tpay_intake_paused{kind="checkouts"}', values: '1+0x200'}
       - {series: 'tpay_certificate_expiry_timestamp_seconds', values: '86400+0x200'}
@@ -70,7 +74,7 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"})) or vector(0)
         eval_time: 90m
         exp_samples:
-          - value: 23
+          - value: 24
   - name: an archive that is on stands in for backups, and pages when it is behind
     interval: 15s
     input_series:

@@ -185,6 +185,15 @@ groups:
           summary: 'The disk of {{ $labels.instance }} is nearly full, or will be in six hours'
           runbook: docs/operating/runbook.md#diskfilling
 
+      - alert: FiltersOutgrowingMemory
+        expr: 'tpay_filter_bytes > 0.7 * tpay_filter_room_bytes or predict_linear(tpay_filter_bytes[1h], 6 * 3600) > tpay_filter_room_bytes'
+        for: 10m
+        labels:
+          severity: page
+        annotations:
+          summary: 'The filters of {{ $labels.instance }} nearly fill their memory, or will in six hours'
+          runbook: docs/operating/runbook.md#filtersoutgrowingmemory
+
       # Most damage is found as a node starts, before its first scrape, so increase() would miss it.
       - alert: StorageDamaged
         expr: 'tpay_storage_damage_total > 0 unless tpay_storage_damage_total == tpay_storage_damage_total offset 1h'

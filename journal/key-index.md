@@ -41,7 +41,9 @@ The tuned RocksDB had whole filters of 16 bits a key outside its cache, a hash i
 
 The simulation now runs this index in every suite. `colliding-ids` gives all keys 32 hashes between them.
 
-**Cost.** The filters show in the resident size, at 2 bytes a key. A page of theirs that has left the cache stalls its reactor, and holds up any collection meanwhile. An upgrade reads each history once, to build its index.
+**Cost.** The filters take 2 bytes a key. They were first mapped, so a page that had left the cache stalled its reactor: with a tenth of them out, a cluster refused 70% of a sale.
+Advising random access only moved that cliff (92% accepted, and falling). Locking the mapping fails at the usual limit of 8 MiB, and would need a setting on every host.
+So `FilterMemory` copies them outside the heap, which the kernel can't drop without swap, and maps only those beyond half of the spare memory. A false positive still reads one page. An upgrade reads each history once, to build its index.
 
 ## In the sale
 

@@ -58,6 +58,7 @@ import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.store.DamageCounts;
+import pay.tessaly.cluster.store.FilterMemory;
 import pay.tessaly.cluster.store.LastTime;
 import pay.tessaly.cluster.store.Storage;
 
@@ -424,6 +425,10 @@ public final class Node {
 
     public SegmentReader segments() {
         return segments;
+    }
+
+    public FilterMemory filters() {
+        return storage.filters();
     }
 
     public DamageCounts damage() {

@@ -38,6 +38,11 @@ public interface Disk {
     /** May be a second old. */
     long freeBytes();
 
+    /** How much memory all that its files {@linkplain File#load load} may take together. */
+    default long spareMemoryBytes() {
+        return Long.MAX_VALUE;
+    }
+
     /** From now on, this is told how many microseconds each sync of a file took, on the thread that waited. */
     void timeSyncs(LongConsumer observer);
 
@@ -50,6 +55,11 @@ public interface Disk {
 
         /** A stretch that is never written again, as memory that the page cache backs. It may be used until the file is closed. */
         MemorySegment map(long position, long length);
+
+        /** Like {@link #map}, but no access ever waits for the disk. */
+        default MemorySegment load(long position, long length) {
+            return map(position, length);
+        }
 
         void write(long position, byte[] bytes, int length);
 

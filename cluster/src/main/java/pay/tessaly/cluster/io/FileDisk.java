@@ -2,11 +2,13 @@ package pay.tessaly.cluster.io;
 
 import static java.util.Objects.requireNonNull;
 
+import com.sun.management.OperatingSystemMXBean;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.channels.FileLock;
@@ -40,6 +42,8 @@ public final class FileDisk implements Disk {
     /** The JDK copies a write through a native buffer of its size, and keeps that buffer for the thread. */
     private static final int MAX_WRITE_BYTES = 1 << 20;
 
+    private static final long LEAST_SPARE_BYTES = 64 << 20;
+    private static final int CACHE_LINE_BYTES = 64;
     private static final int SECTOR_BYTES = 512;
     private static final Set<StandardOpenOption> FOR_WRITING =
             Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
@@ -197,6 +201,14 @@ public final class FileDisk implements Disk {
         return freeBytes;
     }
 
+    /** Half of what the heap leaves of the machine or the container. The JVM's own needs and the page cache have the rest. */
+    @Override
+    public long spareMemoryBytes() {
+        long total =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return Math.max(LEAST_SPARE_BYTES, (total - Runtime.getRuntime().maxMemory()) / 2);
+    }
+
     private static void waitForRoom() {
         LOG.warn("the disk is full; waiting for room");
         LockSupport.parkNanos(SECOND_NS);
@@ -276,11 +288,28 @@ public final class FileDisk implements Disk {
         }
 
         @Override
-        @SuppressWarnings("MustBeClosedChecker") // It is closed with the file.
         public MemorySegment map(long position, long length) {
-            Arena arena = mappings == null ? Arena.ofShared() : mappings;
-            mappings = arena;
-            return io(() -> channel.map(FileChannel.MapMode.READ_ONLY, position, length, arena));
+            MemorySegment mapped = io(() -> channel.map(FileChannel.MapMode.READ_ONLY, position, length, arena()));
+            Libc.adviseRandomAccess(mapped);
+            return mapped;
+        }
+
+        @Override
+        public MemorySegment load(long position, long length) {
+            MemorySegment loaded = arena().allocate(length, CACHE_LINE_BYTES);
+            for (long done = 0; done < length; done += MAX_WRITE_BYTES) {
+                loaded.asSlice(done).copyFrom(MemorySegment.ofArray(read(position + done, (int)
+                        Math.min(MAX_WRITE_BYTES, length - done))));
+            }
+            return loaded.asReadOnly();
+        }
+
+        @SuppressWarnings("MustBeClosedChecker") // It is closed with the file.
+        private Arena arena() {
+            if (mappings == null) {
+                mappings = Arena.ofShared();
+            }
+            return mappings;
         }
 
         private void fill(ByteBuffer buffer, long start) throws IOException {

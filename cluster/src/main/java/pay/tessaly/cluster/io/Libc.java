@@ -7,6 +7,7 @@ import static java.lang.foreign.ValueLayout.JAVA_LONG;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
 
@@ -14,8 +15,21 @@ import java.nio.file.Path;
 final class Libc {
     private static final int O_WRONLY_CLOEXEC = 0x80001;
     private static final int FALLOC_FL_PUNCH_HOLE_KEEP_SIZE = 3;
+    private static final int MADV_RANDOM = 1;
+    private static final long PAGE_BYTES = 4096;
 
     private Libc() {}
+
+    /** Otherwise each missing page of a mapping would be read with megabytes of its neighbours. A failure only costs time. */
+    static void adviseRandomAccess(MemorySegment mapped) {
+        long start = mapped.address() & -PAGE_BYTES;
+        call(
+                "madvise",
+                FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT),
+                start,
+                mapped.address() + mapped.byteSize() - start,
+                MADV_RANDOM);
+    }
 
     /** Returns whether it was done. */
     static boolean punchHole(Path file, long position, long length) {

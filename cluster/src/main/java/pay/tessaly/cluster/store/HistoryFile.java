@@ -42,16 +42,22 @@ final class HistoryFile {
     private boolean rebuildsIndex;
 
     HistoryFile(Disk disk, String folder, HistoryChecksums checksums, DamageCounts counts) {
-        this(disk, folder, checksums, counts, Storage.KEY_HASH_BITS);
+        this(disk, new FilterMemory(disk.spareMemoryBytes()), folder, checksums, counts, Storage.KEY_HASH_BITS);
     }
 
-    HistoryFile(Disk disk, String folder, HistoryChecksums checksums, DamageCounts counts, int keyHashBits) {
+    HistoryFile(
+            Disk disk,
+            FilterMemory filters,
+            String folder,
+            HistoryChecksums checksums,
+            DamageCounts counts,
+            int keyHashBits) {
         this.disk = disk;
         this.checksums = checksums;
         this.counts = counts;
         name = folder + "/history";
         indexName = folder + "/index";
-        index = new KeyIndex(disk, indexName, new KeyHash(checksums.historyId(), keyHashBits));
+        index = new KeyIndex(disk, filters, indexName, new KeyHash(checksums.historyId(), keyHashBits));
         outlines = new Outlines(disk, folder);
         file = disk.open(name);
         byte[] start = file.read(0, MAX_RECORD_BYTES);

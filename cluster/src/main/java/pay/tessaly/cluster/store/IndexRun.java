@@ -53,19 +53,21 @@ final class IndexRun {
     private final Disk.File file;
     private final Layout layout;
     private final long salt;
-    private final MemorySegment filter;
+    private final FilterMemory memory;
+    private final FilterMemory.Filter filter;
 
-    private IndexRun(String name, Disk.File file, Layout layout) {
+    private IndexRun(String name, Disk.File file, FilterMemory memory, Layout layout) {
+        this.memory = memory;
         this.name = name;
         this.file = file;
         this.layout = layout;
         salt = layout.salt();
         checkFilter();
-        filter = file.map(HEADER_BYTES, layout.pageStart(0) - HEADER_BYTES);
+        filter = memory.open(file, HEADER_BYTES, layout.pageStart(0) - HEADER_BYTES);
     }
 
     /** @throws CorruptException if its header or filter is damaged, or it is another history's */
-    static IndexRun open(Disk disk, String name, KeyHash hashing, long from, long upTo) {
+    static IndexRun open(Disk disk, FilterMemory memory, String name, KeyHash hashing, long from, long upTo) {
         Disk.File file = disk.open(name);
         try {
             Decoder in = new Decoder(file.read(0, HEADER_BYTES));
@@ -74,14 +76,14 @@ final class IndexRun {
             if (entries == null) {
                 throw damaged(name);
             }
-            return new IndexRun(name, file, new Layout(hashing, from, upTo, entries.number()));
+            return new IndexRun(name, file, memory, new Layout(hashing, from, upTo, entries.number()));
         } catch (CorruptException damage) {
             file.close();
             throw damage;
         }
     }
 
-    /** By reads, since a bad sector under the mapping would stop the process. They also bring the filter into the page cache. */
+    /** By reads, since a bad sector under the mapping would stop the process. */
     private void checkFilter() {
         for (long first = 0; first <= layout.lines(); first += LINES_PER_READ) {
             int lines = (int) Math.min(LINES_PER_READ, layout.lines() + 1 - first);
@@ -105,11 +107,14 @@ final class IndexRun {
     }
 
     boolean mayHave(long hash) {
+        if (!filter.isHeld()) {
+            memory.count(FilterMemory.Miss.NOT_IN_MEMORY);
+        }
         return mayHave(layout.lineOf(hash), hash);
     }
 
     private boolean mayHave(long line, long hash) {
-        FilterLine.Verdict verdict = FilterLine.ask(filter, line, salt + line, hash);
+        FilterLine.Verdict verdict = FilterLine.ask(filter.lines(), line, salt + line, hash);
         if (verdict == FilterLine.Verdict.DAMAGED) {
             throw damaged(name);
         }
@@ -147,7 +152,7 @@ final class IndexRun {
 
     private int firstPage(long line) {
         mayHave(line, 0);
-        return FilterLine.firstPage(filter, line);
+        return FilterLine.firstPage(filter.lines(), line);
     }
 
     /** Hashes and places in turn, of up to so many pages. */
@@ -172,6 +177,7 @@ final class IndexRun {
     }
 
     void close() {
+        memory.release(filter);
         file.close();
     }
 }

@@ -9,6 +9,7 @@ final class IndexRunWriter {
     private static final String DRAFT = ".new";
 
     private final Disk disk;
+    private final FilterMemory memory;
     private final String name;
     private final Disk.File file;
     private final IndexRun.Layout layout;
@@ -24,7 +25,8 @@ final class IndexRunWriter {
     private int pages;
     private int firstPageOfLine;
 
-    IndexRunWriter(Disk disk, String name, IndexRun.Layout layout) {
+    IndexRunWriter(Disk disk, FilterMemory memory, String name, IndexRun.Layout layout) {
+        this.memory = memory;
         this.disk = disk;
         this.name = name;
         this.layout = layout;
@@ -81,7 +83,7 @@ final class IndexRunWriter {
         flush();
         close();
         disk.rename(name + DRAFT, name);
-        return IndexRun.open(disk, name, layout.hashing(), layout.from(), layout.upTo());
+        return IndexRun.open(disk, memory, name, layout.hashing(), layout.from(), layout.upTo());
     }
 
     void close() {

@@ -33,6 +33,7 @@ final class KeyIndex {
     private static final Pattern NAME = Pattern.compile("(\\d{1,18})-(\\d{1,18})");
 
     private final Disk disk;
+    private final FilterMemory memory;
     private final String folder;
     private final KeyHash hashing;
 
@@ -44,7 +45,8 @@ final class KeyIndex {
 
     private volatile boolean isOpen;
 
-    KeyIndex(Disk disk, String folder, KeyHash hashing) {
+    KeyIndex(Disk disk, FilterMemory memory, String folder, KeyHash hashing) {
+        this.memory = memory;
         this.disk = disk;
         this.folder = folder;
         this.hashing = hashing;
@@ -64,7 +66,7 @@ final class KeyIndex {
         }
         for (Long upTo; (upTo = longest.remove(coveredUpTo())) != null; ) {
             String name = nameOf(coveredUpTo(), upTo);
-            replace(List.of(), IndexRun.open(disk, name, hashing, coveredUpTo(), upTo));
+            replace(List.of(), IndexRun.open(disk, memory, name, hashing, coveredUpTo(), upTo));
             unused.remove(name);
         }
         unused.forEach(disk::delete);
@@ -97,7 +99,12 @@ final class KeyIndex {
         Item item = null;
         for (int each = runs.size() - 1; item == null && each >= 0; each--) {
             IndexRun run = runs.get(each);
-            item = run.mayHave(hash) ? run.find(key, hash, records) : null;
+            if (run.mayHave(hash)) {
+                item = run.find(key, hash, records);
+                if (item == null) {
+                    memory.count(FilterMemory.Miss.FALSE_POSITIVE);
+                }
+            }
         }
         return item;
     }
@@ -161,7 +168,7 @@ final class KeyIndex {
     }
 
     private IndexRunWriter start(long from, long upTo, long entries) {
-        return new IndexRunWriter(disk, nameOf(from, upTo), new IndexRun.Layout(hashing, from, upTo, entries));
+        return new IndexRunWriter(disk, memory, nameOf(from, upTo), new IndexRun.Layout(hashing, from, upTo, entries));
     }
 
     private String nameOf(long from, long upTo) {

@@ -36,6 +36,7 @@ public final class Storage {
     private final long foundClusterId;
     private final Wal wal;
     private final DamageCounts damage = new DamageCounts();
+    private final FilterMemory filters;
     private final AtomicLong keys = new AtomicLong();
     private final Map<Integer, Recovered> recovered = new ConcurrentHashMap<>();
     private final Map<Integer, Lineage> lineages = new ConcurrentHashMap<>();
@@ -56,6 +57,7 @@ public final class Storage {
         this.host = host;
         this.node = node;
         this.view = view;
+        filters = new FilterMemory(host.disk().spareMemoryBytes());
         summaries = new LogSummary.Copies(host.disk());
         summaryWriter = host.workers().get();
         LogSummary summary = summaries.read();
@@ -191,6 +193,10 @@ public final class Storage {
         return damage;
     }
 
+    public FilterMemory filters() {
+        return filters;
+    }
+
     /** Whether some shard's disk work has piled up: see {@link ShardWorker}. */
     public boolean isBacklogged() {
         return wal.isPaused();
@@ -205,7 +211,7 @@ public final class Storage {
     }
 
     HistoryFile openHistory(int shard, HistoryChecksums checksums) {
-        return new HistoryFile(disk(), folderOf(shard), checksums, damage, keyHashBits);
+        return new HistoryFile(disk(), filters, folderOf(shard), checksums, damage, keyHashBits);
     }
 
     StoredSegments segments() {

@@ -24,6 +24,7 @@ class KeyIndexTest {
 
     private final Map<String, Long> model = new HashMap<>();
     private final DamageCounts damage = new DamageCounts();
+    private FilterMemory filters = new FilterMemory(Long.MAX_VALUE);
     private long historyId = 7;
     private int bits = Storage.KEY_HASH_BITS;
     private long checkpointed = HistoryFile.START;
@@ -44,7 +45,7 @@ class KeyIndexTest {
 
     private void open() {
         stored = new HistoryFile(
-                disk, "shard", new HistoryChecksums(historyId, HistoryChecksums.Plain.ALL), damage, bits);
+                disk, filters, "shard", new HistoryChecksums(historyId, HistoryChecksums.Plain.ALL), damage, bits);
         stored.prepare(checkpointed);
         forgetRecentKeys();
     }
@@ -129,7 +130,44 @@ class KeyIndexTest {
     }
 
     @Test
+    void aFilterInMemoryNeedsNoFile() {
+        checkpoint(IntStream.range(0, 70));
+        Disk.File run = disk.open(INDEX + '/' + disk.list(INDEX).getFirst());
+        run.truncate(0);
+        run.close();
+
+        assertThat(history.find("new")).isNull();
+        assertThat(filters.misses(FilterMemory.Miss.NOT_IN_MEMORY)).isZero();
+    }
+
+    @Test
+    void filtersAreCountedAndThoseBeyondTheRoomStillAnswer() {
+        close();
+        filters = new FilterMemory(30_000);
+        open();
+        checkpoint(IntStream.range(0, 10_000));
+        assertFindsTheNewest();
+        assertThat(filters.bytes()).isBetween(20_000L, 21_000L);
+        assertThat(filters.misses(FilterMemory.Miss.FALSE_POSITIVE)).isBetween(1L, 100L);
+        assertThat(filters.misses(FilterMemory.Miss.NOT_IN_MEMORY)).isZero();
+
+        checkpoint(IntStream.range(10_000, 20_000));
+        assertFindsTheNewest();
+        assertThat(filters.bytes()).isBetween(40_000L, 42_000L);
+        assertThat(filters.misses(FilterMemory.Miss.NOT_IN_MEMORY)).isEqualTo(40_000);
+
+        stored.index().mergeAll();
+        assertThat(filters.bytes()).isBetween(40_000L, 42_000L);
+        close();
+        assertThat(filters.bytes()).isZero();
+        open();
+    }
+
+    @Test
     void noFlippedBitMakesAnOldKeyLookNew() {
+        // Only a mapped filter shows a change of its file at once.
+        filters = new FilterMemory(0);
+        restart();
         checkpoint(IntStream.range(0, 70));
         Disk.File run = disk.open(INDEX + '/' + disk.list(INDEX).getFirst());
         long noticed = 0;

@@ -62,7 +62,10 @@ public enum Metric {
     HISTORY_FETCHES(Type.COUNTER, "Reads of old history from the archive's store.", "result"),
     CHECKOUT_DURATION(Type.TIMES, "Time from admission to completion, of one automatic checkout in 16."),
     LOG_LINES_DROPPED(Type.COUNTER, "Lines of the log that were dropped, because its reader was too far behind."),
-    SHARDS_AWAITING_NODE(Type.GAUGE, "Shards without a leader whose replica here waits for this silent node.", "node");
+    SHARDS_AWAITING_NODE(Type.GAUGE, "Shards without a leader whose replica here waits for this silent node.", "node"),
+    FILTER_BYTES(Type.GAUGE, "The filters of this node's indexes, which tell that an id is new."),
+    FILTER_ROOM_BYTES(Type.GAUGE, "The memory for filters. Those that find no room are read from the disk."),
+    FILTER_MISSES(Type.COUNTER, "Look-ups that a filter in memory didn't spare the disk.", "cause");
 
     static final List<Metric> ALL = List.of(values());
 

@@ -3,19 +3,22 @@ package pay.tessaly.engine.metrics;
 import java.util.List;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.store.DamageCounts;
+import pay.tessaly.cluster.store.FilterMemory;
 import pay.tessaly.engine.json.Json;
 
-/** What a node's disk has done: how long its syncs took, and the damage that was found and repaired. */
+/** What a node's disk has done: how long its syncs took, the damage that was found and repaired, and the reads that its filters didn't save. */
 public final class StorageMeters {
     private static final long US_PER_MS = 1000;
 
     private final DamageCounts damage;
+    private final FilterMemory filters;
 
     // Guarded by this, since every thread that writes to the disk reports here.
     private final Times syncs = new Times();
     private long syncedUs;
 
-    public StorageMeters(Disk disk, DamageCounts damage) {
+    public StorageMeters(Disk disk, DamageCounts damage, FilterMemory filters) {
+        this.filters = filters;
         this.damage = damage;
         disk.timeSyncs(this::onSync);
     }
@@ -32,6 +35,11 @@ public final class StorageMeters {
         for (DamageCounts.Part part : DamageCounts.Part.values()) {
             readings.add(Metric.STORAGE_DAMAGE, damage.found(part), Json.name(part));
             readings.add(Metric.STORAGE_REPAIRS, damage.repaired(part), Json.name(part));
+        }
+        readings.add(Metric.FILTER_BYTES, filters.bytes());
+        readings.add(Metric.FILTER_ROOM_BYTES, filters.roomBytes());
+        for (FilterMemory.Miss miss : FilterMemory.Miss.values()) {
+            readings.add(Metric.FILTER_MISSES, filters.misses(miss), Json.name(miss));
         }
         return readings;
     }
