@@ -12,8 +12,6 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -33,6 +31,9 @@ import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.recovery.Era;
 import pay.tessaly.engine.shard.Ids;
+import pay.tessaly.engine.trace.SpanContext;
+import pay.tessaly.engine.trace.Traced;
+import pay.tessaly.engine.trace.Tracer;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Responder;
@@ -41,9 +42,6 @@ import pay.tessaly.money.saga.Verdict;
 
 /** One request on its way to an answer. It stays on the reactor that it came in on. */
 public final class Exchange {
-    private static final Pattern TRACE_PARENT =
-            Pattern.compile("(?!ff)[0-9a-f]{2}-((?!0{32})[0-9a-f]{32})-(?!0{16})[0-9a-f]{16}-[0-9a-f]{2}(-.*)?");
-
     private static final Answer AT_CAPACITY = Answer.overloaded(Answer.AT_CAPACITY);
     private static final Response AT_CAPACITY_RESPONSE = Problem.of(AT_CAPACITY).toResponse();
 
@@ -59,6 +57,11 @@ public final class Exchange {
     private final SettingsReach reach;
     private final ReadBudget budget;
     private final long startedMs;
+    private final @Nullable SpanContext caller;
+
+    /** Null unless the request is traced. Only a caller with a key can ask for that. */
+    private Tracer.@Nullable Open span;
+
     private RequestLog.@Nullable Counted route;
     private @Nullable ApiKey key;
     private @Nullable QueueShare newWork;
@@ -91,6 +94,7 @@ public final class Exchange {
         this.log = log;
         startedMs = reactor.loop().nowMs();
         target = new Target(request.target());
+        caller = SpanContext.parse(request.headers().get("traceparent"));
     }
 
     public Reactor reactor() {
@@ -123,13 +127,14 @@ public final class Exchange {
 
     /** The trace id in the caller's W3C traceparent header, if that is there and valid. */
     public @Nullable String traceId() {
-        String header = request.headers().get("traceparent");
-        Matcher parts = header == null ? null : TRACE_PARENT.matcher(header);
-        return parts != null && parts.matches() ? parts.group(1) : null;
+        return caller == null ? null : caller.traceId();
     }
 
     void signIn(ApiKey presented) {
         key = presented;
+        if (span == null && !isRepeat) {
+            span = log.tracer().startRequest(caller);
+        }
     }
 
     /** The caller's key, on a route that needs one. */
@@ -186,12 +191,7 @@ public final class Exchange {
      * @param hurry answers at once, when the client has gone or the node is stopping
      */
     public void hold(Runnable hurry) {
-        String trace = request.headers().get("traceparent");
-        request = new Request(
-                request.method(),
-                request.target(),
-                trace == null ? Headers.NONE : Headers.of("traceparent", trace),
-                new byte[0]);
+        request = new Request(request.method(), request.target(), Headers.NONE, new byte[0]);
         if (respond instanceof Responder responder) {
             responder.whenHurried(() -> run(hurry));
         }
@@ -258,7 +258,9 @@ public final class Exchange {
         reactor.router()
                 .write(
                         shard,
-                        command,
+                        span == null || shard == Shard.DIRECTORY_ID
+                                ? command
+                                : Traced.of(placement(), List.of(span.context()), command),
                         changedNothing,
                         ifPutOff,
                         answer -> run(() -> {
@@ -431,6 +433,9 @@ public final class Exchange {
             }
             log.answered(
                     this, route, response.status(), Math.max(0, reactor.loop().recentMs() - startedMs));
+            if (span != null && route != null) {
+                log.traced(this, route, span, response.status());
+            }
             respond.accept(response);
         }
     }

@@ -9,6 +9,7 @@ import org.slf4j.spi.LoggingEventBuilder;
 import pay.tessaly.engine.metrics.EventLog;
 import pay.tessaly.engine.metrics.Meters;
 import pay.tessaly.engine.shard.Ids;
+import pay.tessaly.engine.trace.Tracer;
 
 /** Counts one reactor's answers, and logs those that an operator may have to explain. */
 final class RequestLog {
@@ -49,6 +50,14 @@ final class RequestLog {
                     .addKeyValue("duration_ms", durationMs)
                     .log("a request was answered");
         }
+    }
+
+    Tracer tracer() {
+        return meters.tracer();
+    }
+
+    void traced(Exchange exchange, Counted route, Tracer.Open span, int status) {
+        tracer().endRequest(span, nameOf(route), checkoutOf(exchange, route), status);
     }
 
     /** After a 504 the change may have been made. */
@@ -101,10 +110,20 @@ final class RequestLog {
         if (route == null) {
             return known;
         }
-        String path = route.route.path();
-        String checkout = path.startsWith("/v1/checkouts/{") ? exchange.target().rawSegment(3) : "";
-        return EventLog.with(
-                        known, "checkout", Ids.isValid(checkout) && !CardNumbers.occursIn(checkout) ? checkout : null)
-                .addKeyValue("route", route.route.method() + ' ' + path);
+        String checkout = checkoutOf(exchange, route);
+        return EventLog.with(known, "checkout", checkout.isEmpty() ? null : checkout)
+                .addKeyValue("route", nameOf(route));
+    }
+
+    private static String nameOf(Counted route) {
+        return route.route.method() + ' ' + route.route.path();
+    }
+
+    /** Empty unless the path names one that may be shown. */
+    private static String checkoutOf(Exchange exchange, Counted route) {
+        String checkout = route.route.path().startsWith("/v1/checkouts/{")
+                ? exchange.target().rawSegment(3)
+                : "";
+        return Ids.isValid(checkout) && !CardNumbers.occursIn(checkout) ? checkout : "";
     }
 }

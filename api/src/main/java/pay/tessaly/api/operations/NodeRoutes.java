@@ -29,6 +29,7 @@ public record NodeRoutes(Node node, NodeMeters meters, StorageMeters storage) {
                         Route.Access.OPEN,
                         exchange -> exchange.json(200, json -> json.writeStringProperty("status", "running"))),
                 new Route("GET", "/readyz", Route.Access.OPEN, this::ready),
+                new SpansRoute(meters.spans()).route(),
                 new Route(
                                 "GET",
                                 "/v1/node",

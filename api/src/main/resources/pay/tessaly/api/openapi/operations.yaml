@@ -19,6 +19,14 @@ calls:
     operationId: getNode
     summary: This node's replicas and gateway calls
     answers: {200: Node}
+  GET /v1/node/spans:
+    operationId: getSpans
+    summary: This node's newest spans of sampled requests
+    description: A request is sampled if its `traceparent` header says so. The node keeps 32,768 spans, in memory.
+    parameters:
+      - {name: after, in: query, description: The `next` of the last answer., schema: {type: string}}
+      - {name: trace, in: query, description: Only traces whose ids start with this., schema: {type: string}}
+    answers: {200: Spans}
   POST /v1/cluster/init:
     operationId: initCluster
     summary: Found the cluster
@@ -249,6 +257,25 @@ calls:
     answers: {204: []}
 
 schemas:
+  Spans:
+    type: object
+    required: [now_us, next, lost, spans]
+    properties:
+      now_us: {type: integer, description: "The node's steady clock, which its spans' times are on. It means nothing on another machine."}
+      next: {type: string}
+      lost: {type: integer, description: How many spans were overwritten before this request came for them.}
+      spans: {type: array, items: {$ref: Span}}
+  Span:
+    type: object
+    required: [trace_id, span_id, parent_id, name, start_us, end_us]
+    properties:
+      trace_id: {type: string}
+      span_id: {type: string}
+      parent_id: {type: string}
+      name: {type: string}
+      start_us: {type: integer}
+      end_us: {type: integer}
+      checkout: {$ref: Id}
   Health:
     type: object
     required: [status]

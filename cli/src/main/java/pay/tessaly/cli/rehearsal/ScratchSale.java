@@ -39,10 +39,13 @@ final class ScratchSale {
 
     private static final long ACT_MS = 800;
 
+    private static final String TRACE_PARENT = "00-" + "1".repeat(32) + '-' + "1".repeat(16) + "-01";
+
     private final ScratchCluster cluster;
     private final Loop loop;
     private final AtomicInteger sold;
     private final Headers headers;
+    private final Headers traced;
     private final SplittableRandom random = new SplittableRandom(1);
     private final List<List<HttpClient>> clientsByNode = new ArrayList<>();
     private final Ordered[] recent = new Ordered[4096];
@@ -57,6 +60,13 @@ final class ScratchSale {
         this.loop = loop;
         this.sold = sold;
         headers = Headers.of("authorization", "Bearer " + cluster.adminKey(), "content-type", "application/json");
+        traced = Headers.of(
+                "authorization",
+                "Bearer " + cluster.adminKey(),
+                "content-type",
+                "application/json",
+                "traceparent",
+                TRACE_PARENT);
         for (int node = 0; node < ScratchCluster.NAMES.size(); node++) {
             HttpClient coding = cluster.connect(node, Protocol.HTTP_2);
             coding.setHuffman(true);
@@ -174,7 +184,7 @@ final class ScratchSale {
         List<HttpClient> clients = clientsByNode.get(cluster.isCutOff(node) ? (node + 1) % clientsByNode.size() : node);
         clients.get(chance(88) ? 0 : random.nextInt(clients.size()))
                 .send(
-                        new Request(method, target, headers, body.getBytes(UTF_8)),
+                        new Request(method, target, chance(2) ? traced : headers, body.getBytes(UTF_8)),
                         TIMEOUT_MS,
                         answer -> then.accept(answer.status() / 100 == 2));
     }

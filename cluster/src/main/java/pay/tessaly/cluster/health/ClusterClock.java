@@ -383,6 +383,11 @@ public final class ClusterClock {
         }
 
         @Override
+        public long nowUs() {
+            return loop.nowUs();
+        }
+
+        @Override
         public long recentMs() {
             return loop.recentMs();
         }

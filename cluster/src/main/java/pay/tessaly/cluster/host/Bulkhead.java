@@ -111,6 +111,11 @@ public final class Bulkhead implements Executor {
         }
 
         @Override
+        public long nowUs() {
+            return loop.nowUs();
+        }
+
+        @Override
         public long recentMs() {
             return loop.recentMs();
         }

@@ -8,6 +8,11 @@ public interface Loop extends Executor {
     /** A clock that never jumps, and means nothing on another node. */
     long nowMs();
 
+    /** The same clock, as finely as the machine tells it. It is for traces. */
+    default long nowUs() {
+        return nowMs() * 1000;
+    }
+
     /**
      * What {@link #nowMs} gave a few calls ago, and since the loop last slept. It costs next to nothing, and is for meters and
      * timeouts. It misses a freeze of the process, so no lease may rest on it.

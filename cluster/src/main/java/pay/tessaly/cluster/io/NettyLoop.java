@@ -47,6 +47,11 @@ public final class NettyLoop implements Loop {
     }
 
     @Override
+    public long nowUs() {
+        return System.nanoTime() / 1000;
+    }
+
+    @Override
     public long recentMs() {
         if (--recentUsesLeft < 0) {
             recentUsesLeft = USES_OF_A_READING;

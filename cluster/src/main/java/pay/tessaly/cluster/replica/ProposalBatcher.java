@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -63,9 +64,19 @@ final class ProposalBatcher implements Leader {
 
     private record Read(Decoder query, Consumer<Answer> reply) {}
 
-    private record Write(Decoder command, Consumer<Answer> reply, long arrivedMs) {}
+    private record Write(Decoder command, Consumer<Answer> reply, long arrivedMs, long arrivedUs) {
+        Write timedBy(LongConsumer listener) {
+            Consumer<Answer> both = answer -> {
+                if (answer instanceof Answer.Ok) {
+                    listener.accept(arrivedUs);
+                }
+                reply.accept(answer);
+            };
+            return new Write(command, both, arrivedMs, arrivedUs);
+        }
+    }
 
-    private record Round(long sentMs, @Nullable Batch batch, List<Read> reads) {}
+    private record Round(long sentMs, long sentUs, @Nullable Batch batch, List<Read> reads) {}
 
     private final int shard;
     private final Loop loop;
@@ -159,7 +170,7 @@ final class ProposalBatcher implements Leader {
      * from its arriving later, and one search of the index after another costs far less than each with cold caches.
      */
     void write(Decoder command, Consumer<Answer> reply) {
-        undecided.add(new Write(command, gate.forWrite(reply), loop.recentMs()));
+        undecided.add(new Write(command, gate.forWrite(reply), loop.recentMs(), loop.nowUs()));
         if (undecided.size() >= MAX_UNDECIDED) {
             decideAll();
         }
@@ -173,7 +184,7 @@ final class ProposalBatcher implements Leader {
                     "a command",
                     write.reply,
                     () -> decide(write),
-                    () -> decide(new Write(write.command, write.reply, loop.nowMs())),
+                    () -> decide(new Write(write.command, write.reply, loop.nowMs(), write.arrivedUs)),
                     null);
         }
     }
@@ -208,6 +219,7 @@ final class ProposalBatcher implements Leader {
         switch (refusal == null ? leaderRole.admit(write.command.fork()) : new Decision.AnswerNow(refusal)) {
             case Decision.CommitAsSent _ -> commit(write.command::copyRest, write);
             case Decision.CommitInstead instead -> commit(instead.command(), write);
+            case Decision.CommitTimed timed -> commit(timed.command(), write.timedBy(timed.listener()));
             case Decision.AnswerOnceCommitted later -> join(write.arrivedMs).addWaiter(write.reply, later.answer());
             case Decision.AnswerNow now -> write.reply.accept(now.answer());
         }
@@ -288,7 +300,7 @@ final class ProposalBatcher implements Leader {
         } else if (nextMark != null) {
             byte[] entry = nextMark.toEntry();
             nextMark = null;
-            committing.add(new Round(loop.nowMs(), null, List.of()));
+            committing.add(new Round(loop.nowMs(), loop.nowUs(), null, List.of()));
             consensus.replicate(entry, false);
         } else if (hasWork() || loop.nowMs() - confirmedMs > Consensus.LEASE_MS / 3) {
             startRound();
@@ -318,7 +330,7 @@ final class ProposalBatcher implements Leader {
 
     private void startRound() {
         Batch batch = batches.poll();
-        Round round = new Round(loop.nowMs(), batch, reads);
+        Round round = new Round(loop.nowMs(), loop.nowUs(), batch, reads);
         reads = new ArrayList<>();
         pacer.onSent(round.sentMs);
         if (batch == null) {
@@ -354,7 +366,7 @@ final class ProposalBatcher implements Leader {
         if (round.batch == null) {
             marking = false;
         } else {
-            leaderRole.committed(round.sentMs - round.batch.startedMs, loop.nowMs() - round.sentMs);
+            leaderRole.committed(round.sentMs - round.batch.startedMs, loop.nowUs() - round.sentUs);
             Batch.apply(item.batch(), stateMachine, round.batch);
             round.batch.answerWaiters();
         }

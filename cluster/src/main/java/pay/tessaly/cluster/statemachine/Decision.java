@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.statemachine;
 
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.route.Answer;
@@ -12,6 +13,9 @@ public sealed interface Decision {
 
     /** Commits this in its place, as one that spares the other replicas working out what the leader knows. */
     record CommitInstead(Encodable command) implements Decision {}
+
+    /** Like {@link CommitInstead}. Once it is applied, the listener hears when it arrived, by {@code Loop.nowUs}. */
+    record CommitTimed(Encodable command, LongConsumer listener) implements Decision {}
 
     /**
      * Commits nothing of its own, and answers once all that the leader has proposed until now is committed. That also proves that it

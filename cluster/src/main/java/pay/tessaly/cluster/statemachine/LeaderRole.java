@@ -16,8 +16,8 @@ public interface LeaderRole {
     /** Called once the state has every write that was acknowledged before the query was sent. */
     void read(Decoder query, Consumer<Answer> reply);
 
-    /** For metrics: a batch waited so long to be proposed, and then took so long to commit. */
-    default void committed(long waitedMs, long tookMs) {}
+    /** For metrics: a batch waited so long to be proposed, and then took so long to commit. It is applied next. */
+    default void committed(long waitedMs, long tookUs) {}
 
     /** Called about ten times a second. */
     void tick();

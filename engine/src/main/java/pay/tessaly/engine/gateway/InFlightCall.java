@@ -239,7 +239,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             gateway.read(call, operation, this);
         } else if (safety == null || safety().trySend(askedMs)) {
             activity = Activity.SENDING;
-            gateway.send(call, this);
+            gateway.send(call, scheduler.meters().tracer().gatewayCall(call.ref(), this));
         } else {
             activity = Activity.SEARCHING;
             inquire(call, gateway);

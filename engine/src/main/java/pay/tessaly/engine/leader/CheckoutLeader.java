@@ -32,6 +32,7 @@ import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.engine.split.Redirect;
 import pay.tessaly.engine.split.SplitBriefings;
 import pay.tessaly.engine.split.Subjects;
+import pay.tessaly.engine.trace.SpanContext;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.LaterSearches;
@@ -219,6 +220,7 @@ public final class CheckoutLeader extends SagaLeader {
             return new Decision.CommitInstead(placed);
         }
         steps.admitted(submit.id());
+        tracer().checkoutAdmitted(submit.id());
         return new Decision.CommitInstead(placed.asProvedNew(orchestrator.level()));
     }
 
@@ -344,6 +346,10 @@ public final class CheckoutLeader extends SagaLeader {
                 showUndoingBeforeResume(checkout.key());
             }
             steps.changed(checkout);
+            SpanContext traced = tracer().checkoutChanged(checkout);
+            if (traced != null && checkout.phase() == Checkout.Phase.POSTING) {
+                relay.traces.queued(checkout.key(), traced);
+            }
             if (checkout.isFinal()) {
                 inspector.finished(checkout);
             }

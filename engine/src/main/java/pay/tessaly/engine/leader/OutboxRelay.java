@@ -8,6 +8,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
@@ -16,6 +17,9 @@ import pay.tessaly.cluster.route.Backoff;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.engine.trace.PostTraces;
+import pay.tessaly.engine.trace.Traced;
+import pay.tessaly.engine.trace.Tracer;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Outbox;
@@ -40,6 +44,8 @@ public final class OutboxRelay {
     private static final int MAX_WINDOW = 8;
 
     private record Outage(long sinceMs, long retryAtMs) {}
+
+    final PostTraces traces;
 
     private final ShardContext context;
     private final Leader leader;
@@ -75,6 +81,7 @@ public final class OutboxRelay {
         this.context = context;
         this.leader = leader;
         outbox = shard.outbox();
+        traces = new PostTraces(context.meters().tracer(), outbox);
         level = shard::level;
         this.barrier = barrier;
         inFlight = new int[outbox.ledgerShards()];
@@ -136,9 +143,17 @@ public final class OutboxRelay {
         Shard ledger =
                 context.reactor().view().placement().shards(ShardKinds.LEDGER).get(ledgerShard);
         long sentMs = context.reactor().loop().nowMs();
-        context.reactor()
-                .router()
-                .write(ledger.id(), batch, answer -> onAnswer(answer, ledgerShard, batch.after(), end, sentMs));
+        List<Tracer.Open> spans = traces.start(ledgerShard, end);
+        Encodable command = spans.isEmpty()
+                ? batch
+                : Traced.of(
+                        context.reactor().view().placement(),
+                        spans.stream().map(Tracer.Open::context).toList(),
+                        batch);
+        context.reactor().router().write(ledger.id(), command, answer -> {
+            traces.end(spans);
+            onAnswer(answer, ledgerShard, batch.after(), end, sentMs);
+        });
     }
 
     private boolean mayPush(int ledgerShard) {

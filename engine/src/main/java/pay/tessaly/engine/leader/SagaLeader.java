@@ -24,6 +24,7 @@ import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.Recovery;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.engine.trace.Tracer;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.part.PartTag;
@@ -286,8 +287,14 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
     }
 
     @Override
-    public void committed(long waitedMs, long tookMs) {
-        commits.add(waitedMs, tookMs);
+    public void committed(long waitedMs, long tookUs) {
+        commits.add(waitedMs, (tookUs + 500) / 1000);
+        tracer().roundCommitted(tookUs);
+    }
+
+    @Override
+    public Tracer tracer() {
+        return context.meters().tracer();
     }
 
     @Override

@@ -10,6 +10,8 @@ import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.trace.SpanLog;
+import pay.tessaly.engine.trace.Tracer;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.saga.Saga;
 
@@ -49,6 +51,7 @@ public final class Meters {
     private record Refusal(int status, String cause) {}
 
     private final EventLog log;
+    private final Tracer tracer;
     private final Map<List<String>, RouteMeter> routes = new LinkedHashMap<>();
     private final Map<Refusal, Long> refusals = new LinkedHashMap<>();
     private final long[] checkouts = new long[Checkout.Reason.values().length];
@@ -56,7 +59,8 @@ public final class Meters {
     private final StepMeters steps = new StepMeters();
     private final Set<Consumer<Readings>> gauges = new LinkedHashSet<>();
 
-    public Meters(Loop loop) {
+    public Meters(Loop loop, SpanLog spans) {
+        tracer = new Tracer(loop, spans);
         log = new EventLog(loop);
         // Prometheus misses the first rise of a series that didn't exist before.
         refusals.put(new Refusal(503, "other"), 0L);
@@ -64,6 +68,10 @@ public final class Meters {
 
     public EventLog log() {
         return log;
+    }
+
+    public Tracer tracer() {
+        return tracer;
     }
 
     public StepMeters steps() {

@@ -13,11 +13,20 @@ import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.shard.Intake;
+import pay.tessaly.engine.trace.SpanLog;
 
 /** The meters of all of a node's reactors, and the gauges of the node as a whole. */
-public record NodeMeters(List<Loop> loops, List<Meters> reactors, Disk disk) {
+public record NodeMeters(List<Loop> loops, List<Meters> reactors, Disk disk, SpanLog spans) {
     public NodeMeters(Host host) {
-        this(host.loops(), host.loops().stream().map(Meters::new).toList(), host.disk());
+        this(host, new SpanLog(1000 * host.loops().getFirst().wallMs()));
+    }
+
+    private NodeMeters(Host host, SpanLog spans) {
+        this(
+                host.loops(),
+                host.loops().stream().map(loop -> new Meters(loop, spans)).toList(),
+                host.disk(),
+                spans);
     }
 
     public Meters of(Reactor reactor) {

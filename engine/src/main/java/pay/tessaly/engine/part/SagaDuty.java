@@ -3,6 +3,7 @@ package pay.tessaly.engine.part;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.engine.trace.Tracer;
 import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.saga.Effect;
 
@@ -18,5 +19,7 @@ public interface SagaDuty extends Duty {
     void carryOut(Effect.OnSagas effect);
 
     /** See {@link pay.tessaly.cluster.statemachine.LeaderRole#committed}. */
-    void committed(long waitedMs, long tookMs);
+    void committed(long waitedMs, long tookUs);
+
+    Tracer tracer();
 }

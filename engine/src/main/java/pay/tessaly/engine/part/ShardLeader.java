@@ -1,7 +1,9 @@
 package pay.tessaly.engine.part;
 
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -10,6 +12,9 @@ import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.LeaderRole;
+import pay.tessaly.engine.trace.SpanContext;
+import pay.tessaly.engine.trace.Traced;
+import pay.tessaly.engine.trace.Tracer;
 import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.part.ShardState;
 import pay.tessaly.money.saga.Effect;
@@ -139,6 +144,22 @@ public final class ShardLeader implements LeaderRole {
     @Override
     public Decision admit(Decoder command) {
         followPromotion();
+        List<SpanContext> parents = Traced.take(command);
+        if (parents.isEmpty() || duties == null) {
+            return decide(command);
+        }
+        Tracer tracer = duties.sagas().tracer();
+        Decoder plain = command.fork();
+        LongConsumer listener = arrivedUs -> tracer.commandCommitted(parents, arrivedUs);
+        Decision decision = tracer.admit(parents, () -> decide(command));
+        return switch (decision) {
+            case Decision.CommitAsSent _ -> new Decision.CommitTimed(plain::copyRest, listener);
+            case Decision.CommitInstead other -> new Decision.CommitTimed(other.command(), listener);
+            default -> decision;
+        };
+    }
+
+    private Decision decide(Decoder command) {
         Decoder body = state.history().encloses() ? command.fork() : command;
         PartTag tag = PartTag.take(body);
         if (duties == null
@@ -209,9 +230,9 @@ public final class ShardLeader implements LeaderRole {
     }
 
     @Override
-    public void committed(long waitedMs, long tookMs) {
+    public void committed(long waitedMs, long tookUs) {
         if (duties != null) {
-            duties.sagas().committed(waitedMs, tookMs);
+            duties.sagas().committed(waitedMs, tookUs);
         }
     }
 

@@ -25,6 +25,7 @@ import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.engine.admission.Shortage;
 import pay.tessaly.engine.admission.Work;
 import pay.tessaly.engine.metrics.Meters;
+import pay.tessaly.engine.trace.SpanLog;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.saga.GatewayCall;
@@ -154,7 +155,7 @@ class GatewaySchedulerTest {
                         .mapToObj(GatewayEntry::ofFlag)
                         .toList(),
                 endpoints.size());
-        var meters = new Meters(loop);
+        var meters = new Meters(loop, new SpanLog(0));
         IntFunction<GatewayScheduler> schedulers = place -> {
             var timeouts = new CallTimeouts(loop);
             var gateway = new HttpGateway(endpoints.get(place), "key", new References("test"), timeouts);

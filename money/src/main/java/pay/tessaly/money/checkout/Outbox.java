@@ -116,6 +116,11 @@ public final class Outbox implements Encodable {
         return queues.get(ledgerShard).entries.stream().anyMatch(owed -> which.test(owed.kind));
     }
 
+    public boolean endsWithEntryOf(int ledgerShard, String checkout) {
+        Owed last = queues.get(ledgerShard).entries.peekLast();
+        return last != null && last.checkout().equals(checkout);
+    }
+
     public long acknowledged(int ledgerShard) {
         return queues.get(ledgerShard).acknowledged;
     }

@@ -3,6 +3,7 @@ package pay.tessaly.load.audit;
 import static pay.tessaly.load.history.RunClock.NEVER;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
@@ -136,6 +137,23 @@ public final class Outcomes {
                     }
                 });
         return overhead;
+    }
+
+    /** For each traced checkout of the window that completed with no fault at the gateway, its time in each hop. */
+    public List<long[]> hopsUs(Window window) {
+        return followed()
+                .filter(checkout -> history.isTraced(checkout)
+                        && isScheduledIn(window, checkout)
+                        && seen.status(checkout) == Status.COMPLETED
+                        && !gateway.checkouts.has(checkout, Mark.FAULTED))
+                .mapToObj(checkout -> history.traces()
+                        .hopsUs(
+                                checkout,
+                                history.plan().scheduledUs(checkout),
+                                seen.seenFinalUs(checkout),
+                                gateway.workingUs(checkout)))
+                .flatMap(Optional::stream)
+                .toList();
     }
 
     /** How much later followed checkouts were seen final than the time that the audit worked out for them. */

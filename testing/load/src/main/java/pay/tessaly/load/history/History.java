@@ -10,6 +10,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.load.plan.MarketOrder;
 import pay.tessaly.load.plan.Plan;
+import pay.tessaly.load.trace.Traces;
 import pay.tessaly.load.workload.Workload;
 
 /** Everything that one part's clients sent and were told. */
@@ -23,6 +24,7 @@ public final class History {
     private static final int SPARE_TRANSFER_GROUPS = 200;
 
     private final Plan plan;
+    private final Traces traces;
     private final Findings findings = new Findings();
     private final double followedShare;
     private final Sightings checkouts;
@@ -40,6 +42,7 @@ public final class History {
 
     public History(Plan plan) {
         this.plan = plan;
+        traces = new Traces(plan.ids().uniqueToPart());
         Workload.Client client = plan.workload().client();
         // Refunds need enough completed checkouts to pick from even when nothing else reads a status.
         followedShare = Math.max(
@@ -80,6 +83,15 @@ public final class History {
 
     public boolean isFollowed(int checkout) {
         return plan.isInSample(checkout, followedShare);
+    }
+
+    /** Every traced checkout is followed too. */
+    public boolean isTraced(int checkout) {
+        return plan.isInSample(checkout, MIN_FOLLOWED_SHARE) && !plan.isManual(checkout);
+    }
+
+    public Traces traces() {
+        return traces;
     }
 
     /** The first submit or a retry of it was answered as saved. A duplicate's answer doesn't count. */

@@ -56,6 +56,10 @@ public final class Ids {
         }
     }
 
+    public long uniqueToPart() {
+        return salt + part.index();
+    }
+
     public String of(int number) {
         long scrambled = HashCommon.mix(salt ^ ((long) part.index() << Integer.SIZE | number));
         return areUuids ? new UUID(scrambled, salt).toString() : lastDigits(scrambled, SCRAMBLED_LENGTH) + run;

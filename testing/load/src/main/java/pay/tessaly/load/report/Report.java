@@ -22,6 +22,7 @@ public record Report(
         Part part,
         Map<Figure, Double> figures,
         List<PeriodFigures> periods,
+        List<HopFigures> hops,
         List<Limit> limits,
         Findings findings) {
     private static final int JSON_VERSION = 1;
@@ -72,6 +73,7 @@ public record Report(
                     "  Over one read in a hundred failed, as some do while a node is down. Reads aren't retried, so they count as never.");
         }
         PeriodFigures.print(periods, out);
+        HopFigures.print(hops, out);
         out.printf("%nPromises%n");
         for (Promise promise : Promise.values()) {
             long count = findings.count(promise);
@@ -122,6 +124,8 @@ public record Report(
         figures.forEach((figure, value) -> json.set(figure.name().toLowerCase(Locale.ROOT), number(value)));
         ArrayNode periodRows = json.putArray("periods");
         periods.forEach(period -> period.writeTo(periodRows.addObject()));
+        ArrayNode hopRows = json.putArray("hops");
+        hops.forEach(window -> window.writeTo(hopRows.addObject()));
         ArrayNode rows = json.putArray("limits");
         for (Limit limit : limits) {
             ObjectNode row = rows.addObject()

@@ -52,6 +52,7 @@ public record Scoring(
                 plan.part(),
                 figures,
                 periods(),
+                hops(),
                 limits(),
                 history.findings());
     }
@@ -67,6 +68,16 @@ public record Scoring(
                 .map(period -> period.within(workload.durationS()))
                 .filter(period -> period.fromS() < period.toS())
                 .map(period -> PeriodFigures.measure(period, history, outcomes))
+                .toList();
+    }
+
+    private List<HopFigures> hops() {
+        return Stream.concat(
+                        pass().windows().stream(),
+                        Stream.of(history.plan().workload().headline()))
+                .distinct()
+                .map(window -> new HopFigures(window, outcomes.hopsUs(window)))
+                .filter(figures -> figures.checkouts() > 0)
                 .toList();
     }
 

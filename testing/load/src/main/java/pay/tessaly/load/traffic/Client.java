@@ -6,6 +6,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.http.Response;
 import pay.tessaly.load.history.Promise;
 
@@ -24,6 +25,10 @@ final class Client {
         }
 
         String target();
+
+        default @Nullable String traceParent() {
+            return null;
+        }
 
         byte[] body();
 
@@ -88,10 +93,15 @@ final class Client {
     }
 
     void get(int node, String target, long timeoutMs, Consumer<Response> then) {
+        get(node, target, null, timeoutMs, then);
+    }
+
+    void get(int node, String target, @Nullable String traceParent, long timeoutMs, Consumer<Response> then) {
         unfinished++;
         connections.get(
                 node == ANY_NODE ? nodeFor(target) : node,
                 target,
+                traceParent,
                 timeoutMs,
                 response -> finish(() -> {
                     inspect(target, response);
@@ -106,6 +116,7 @@ final class Client {
                 nodeFor(target),
                 method,
                 target,
+                null,
                 body,
                 response -> finish(() -> {
                     inspect(target, response);
@@ -128,6 +139,7 @@ final class Client {
                 node,
                 write.method(),
                 target,
+                write.traceParent(),
                 write.body(),
                 response -> finish(() -> {
                     inspect(target, response);

@@ -18,6 +18,7 @@ final class Connections {
     static final long SILENCE_MS = 5000;
 
     private static final String VERSION_HEADER = "tpay-settings-version";
+    private static final String TRACE_HEADER = "traceparent";
     private static final byte[] NO_BODY = {};
 
     private final EventLoop loop;
@@ -45,20 +46,39 @@ final class Connections {
     }
 
     void get(int node, String target, long timeoutMs, Consumer<Response> then) {
-        send(node, new Request("GET", target, nodes.headers(target), NO_BODY), timeoutMs, then);
+        get(node, target, null, timeoutMs, then);
     }
 
-    void write(int node, String method, String target, byte[] body, Consumer<Response> then) {
-        send(node, new Request(method, target, nodes.headers(target), body), SILENCE_MS, then);
+    void get(int node, String target, @Nullable String traceParent, long timeoutMs, Consumer<Response> then) {
+        send(node, new Request("GET", target, headers(target, TRACE_HEADER, traceParent), NO_BODY), timeoutMs, then);
+    }
+
+    void write(
+            int node,
+            String method,
+            String target,
+            @Nullable String traceParent,
+            byte[] body,
+            Consumer<Response> then) {
+        send(node, new Request(method, target, headers(target, TRACE_HEADER, traceParent), body), SILENCE_MS, then);
+    }
+
+    /** The usual headers, and this one if it has a value. */
+    private Headers headers(String target, String extraName, @Nullable String extraValue) {
+        if (extraValue == null) {
+            return nodes.headers(target);
+        }
+        List<String> fields = new ArrayList<>();
+        nodes.headers(target).forEach((name, value) -> Collections.addAll(fields, name, value));
+        Collections.addAll(fields, extraName, extraValue);
+        return Headers.of(fields.toArray(String[]::new));
     }
 
     /** An administrative change, which is sent again with the version that the node offers. */
     void administer(int node, String method, String target, byte[] body, String version, Consumer<Response> then) {
-        List<String> fields = new ArrayList<>(List.of(VERSION_HEADER, version));
-        nodes.headers(target).forEach((name, value) -> Collections.addAll(fields, name, value));
         send(
                 node,
-                new Request(method, target, Headers.of(fields.toArray(String[]::new)), body),
+                new Request(method, target, headers(target, VERSION_HEADER, version), body),
                 SILENCE_MS,
                 response -> {
                     String offered = response.headers().get(VERSION_HEADER);

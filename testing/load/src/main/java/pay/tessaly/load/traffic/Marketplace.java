@@ -33,7 +33,7 @@ final class Marketplace {
     /** Only one of them has the challenge. The host that the cluster names is never called. */
     private void postToGateways(String path) {
         for (int gateway = 0; gateway < stage.gateways().count(); gateway++) {
-            gateways.write(gateway, "POST", path, new byte[0], _ -> {});
+            gateways.write(gateway, "POST", path, null, new byte[0], _ -> {});
         }
     }
 

@@ -6,6 +6,7 @@ import it.unimi.dsi.fastutil.longs.LongHeapPriorityQueue;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.SplittableRandom;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.http.Response;
 import pay.tessaly.load.history.Promise;
 import pay.tessaly.load.plan.Capture;
@@ -80,6 +81,11 @@ final class Shoppers {
         }
 
         @Override
+        public @Nullable String traceParent() {
+            return traceParentOf(checkout);
+        }
+
+        @Override
         public void answered(Response response, boolean isLast) {
             boolean definite = Connections.isDefinite(response);
             if (!timed && (definite || isLast)) {
@@ -98,6 +104,10 @@ final class Shoppers {
         }
     }
 
+    private @Nullable String traceParentOf(int checkout) {
+        return stage.history().isTraced(checkout) ? stage.history().traces().traceParent(checkout) : null;
+    }
+
     private void accepted(int checkout) {
         stage.progress().countAccepted();
         stage.history().accept(checkout);
@@ -107,7 +117,7 @@ final class Shoppers {
             long afterMs = (long) (random.nextDouble() * habits.manualCapture().withinS() * 1000);
             plan(Errand.RELEASE, checkout, nowMs + afterMs);
         } else if (capture == Capture.AUTOMATIC && stage.history().isFollowed(checkout)) {
-            witness.follow(checkout, () -> {});
+            witness.follow(checkout, traceParentOf(checkout), () -> {});
         }
         long submitMs = stage.plan().scheduledUs(checkout) / 1000;
         for (int reads = times(random, habits.statusReadsPerCheckout()); reads > 0; reads--) {

@@ -1,5 +1,6 @@
 package pay.tessaly.load.traffic;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.net.URI;
 import java.util.ArrayList;
@@ -33,11 +34,16 @@ public final class Traffic {
     public record Measured(
             List<WindowMeter> windows, WindowMeter wholeRun, Latencies lateness, long peakUnknownOutcomes) {}
 
+    interface Phase {
+        void run() throws InterruptedException;
+    }
+
     private final Stage stage;
     private final Consumer<String> progressLines;
     private final List<Worker> workers = new ArrayList<>();
     private final CompletableFuture<Void> failure = new CompletableFuture<>();
     private final Watcher watcher;
+    private final SpanCollector spans;
 
     /** {@code loops} has one event loop more than the plan has workers. */
     public Traffic(
@@ -53,7 +59,9 @@ public final class Traffic {
         for (int index = 0; index < stage.plan().workers(); index++) {
             workers.add(new Worker(stage, index, loops.next(), newMeters(), sellersBeingPaid, failure));
         }
-        watcher = new Watcher(stage, loops.next());
+        EventLoop spare = loops.next();
+        watcher = new Watcher(stage, spare);
+        spans = new SpanCollector(stage, spare);
     }
 
     /** The workload's windows, then the whole run. */
@@ -69,7 +77,7 @@ public final class Traffic {
     public Measured play() throws InterruptedException {
         watcher.start();
         Progress progress = stage.progress();
-        runOnAllWorkers(Worker::play, this::describeTraffic);
+        spans.collectDuring(() -> runOnAllWorkers(Worker::play, this::describeTraffic));
         // The sweep would slow the last checkouts, which are still being timed, so it waits for every worker.
         long ids = stage.plan().checkouts() + (long) stage.history().transferCount();
         runOnAllWorkers(

@@ -3,6 +3,7 @@ package pay.tessaly.load.traffic;
 import static pay.tessaly.load.history.RunClock.NEVER;
 
 import it.unimi.dsi.fastutil.booleans.BooleanConsumer;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.http.Response;
 import pay.tessaly.load.history.Promise;
 import pay.tessaly.load.history.Sightings;
@@ -20,6 +21,10 @@ final class Witness {
     /** Told of every attempt at a submit. */
     interface SubmitListener {
         void answered(Response response, boolean isLast);
+
+        default @Nullable String traceParent() {
+            return null;
+        }
     }
 
     private final Stage stage;
@@ -57,6 +62,11 @@ final class Witness {
         }
 
         @Override
+        public @Nullable String traceParent() {
+            return listener.traceParent();
+        }
+
+        @Override
         public byte[] body() {
             return resources.body(number);
         }
@@ -82,9 +92,13 @@ final class Witness {
 
     /** Reads once, and says whether the node answered with the resource or a 404. */
     void read(int number, int node, int waitS, BooleanConsumer then) {
+        read(number, node, waitS, null, then);
+    }
+
+    private void read(int number, int node, int waitS, @Nullable String traceParent, BooleanConsumer then) {
         Question question = sightings.ask(number, stage.nowUs());
         String target = waitS == 0 ? resources.path(number) : resources.path(number) + "?wait=" + waitS;
-        client.get(node, target, Connections.SILENCE_MS + waitS * 1000L, response -> {
+        client.get(node, target, traceParent, Connections.SILENCE_MS + waitS * 1000L, response -> {
             switch (response.status()) {
                 case 200 -> record(question, response, false);
                 case 404 -> sightings.notFound(question);
@@ -117,17 +131,21 @@ final class Witness {
 
     /** Waits at the nodes until the resource is final or overdue. */
     void follow(int number, Runnable then) {
+        follow(number, null, then);
+    }
+
+    void follow(int number, @Nullable String traceParent, Runnable then) {
         if (!isAwaited(number)) {
             then.run();
             return;
         }
         long sentUs = stage.nowUs();
-        read(number, Client.ANY_NODE, WAIT_S, _ -> {
+        read(number, Client.ANY_NODE, WAIT_S, traceParent, _ -> {
             boolean cutShort = isAwaited(number) && stage.nowUs() - sentUs < REREAD_MS * 1000;
             if (cutShort) {
-                client.later(REREAD_MS, () -> follow(number, then));
+                client.later(REREAD_MS, () -> follow(number, traceParent, then));
             } else {
-                follow(number, then);
+                follow(number, traceParent, then);
             }
         });
     }

@@ -26,6 +26,7 @@ class ReportTest {
                 Part.WHOLE,
                 Map.of(Figure.OVERHEAD_P99_MS, Double.NaN),
                 List.of(),
+                List.of(),
                 List.of(limits),
                 findings);
     }
@@ -43,7 +44,7 @@ class ReportTest {
     void readsThatWereNeverAnsweredAreExplained() {
         var printed = new ByteArrayOutputStream();
         Map<Figure, Double> figures = Map.of(Figure.READ_P99_MS, Double.POSITIVE_INFINITY);
-        new Report("test", 100, 1, Part.WHOLE, figures, List.of(), List.of(), findings)
+        new Report("test", 100, 1, Part.WHOLE, figures, List.of(), List.of(), List.of(), findings)
                 .print(new PrintStream(printed, true, UTF_8));
         assertThat(printed.toString(UTF_8)).contains("never", "Over one read in a hundred failed");
     }
