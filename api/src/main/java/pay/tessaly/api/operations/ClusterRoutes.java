@@ -117,7 +117,6 @@ public final class ClusterRoutes {
                     json -> showTolerance(
                             exchange.placement(),
                             json.writeBooleanProperty("created", asked.getAndSet(false))
-                                    .writePOJOProperty("unread_gateways", earlier.unread())
                                     .writeStringProperty(
                                             "cluster", exchange.placement().clusterName())));
         } else if (node.view().hasPlacement()) {

@@ -39,7 +39,6 @@ final class EarlierClusters {
     private final GatewayLinks links;
     private final List<Settlements> feeds;
     private @Nullable Search search;
-    private volatile List<String> unread = List.of();
 
     EarlierClusters(Node node, GatewayLinks links) {
         this.node = node;
@@ -71,11 +70,6 @@ final class EarlierClusters {
                 then.run();
             });
         });
-    }
-
-    /** The gateways whose feeds the last search couldn't read. Their outage doesn't stop a founding. */
-    List<String> unread() {
-        return unread;
     }
 
     private @Nullable Problem judge(String storeUrl) {
@@ -113,15 +107,22 @@ final class EarlierClusters {
                 silent.add(url);
             }
         }
-        unread = List.copyOf(silent);
-        return signs.isEmpty()
+        if (!signs.isEmpty()) {
+            return new Problem(
+                    409,
+                    "earlier_cluster",
+                    String.join(", and ", signs)
+                            + ". If that cluster was lost, bring it back with `tpay restore`, since a new one would charge each"
+                            + " repeated order again. If none of its orders can come again, add --ignore-earlier-cluster to init");
+        }
+        return silent.isEmpty()
                 ? null
                 : new Problem(
-                        409,
-                        "earlier_cluster",
-                        String.join(", and ", signs)
-                                + ". If that cluster was lost, bring it back with `tpay restore`, since a new one would charge each"
-                                + " repeated order again. If none of its orders can come again, add --ignore-earlier-cluster to init");
+                        422,
+                        "unreadable_feed",
+                        "nothing was founded, since the settlement feed at " + String.join(", ", silent)
+                                + " can't be searched for an earlier cluster. Check the gateway with `tpay check-gateway`, and repeat"
+                                + " init. If no cluster has ever used its account, add --ignore-earlier-cluster");
     }
 
     private Search start(String storeUrl) {

@@ -30,7 +30,7 @@ calls:
   POST /v1/cluster/init:
     operationId: initCluster
     summary: Found the cluster
-    description: It answers 503 until the cluster serves, so repeat it. On a cluster that exists it changes nothing. If the store or a gateway's feed shows an earlier cluster, it gets 409 `earlier_cluster`.
+    description: It answers 503 until the cluster serves, so repeat it. On a cluster that exists it changes nothing. If the store or a gateway's feed shows an earlier cluster, it gets 409 `earlier_cluster`. If either can't be searched, it gets 422 `unusable_store` or `unreadable_feed`.
     body: Founding
     answers: {200: Founded}
   GET /v1/cluster:
@@ -315,7 +315,6 @@ schemas:
     properties:
       created: {type: boolean}
       cluster: {type: string}
-      unread_gateways: {type: array, items: {type: string}, description: Those whose feeds couldn't be searched for an earlier cluster.}
       replicas: {type: integer}
       directory_replicas: {type: integer}
       survives: {$ref: FaultTolerance}

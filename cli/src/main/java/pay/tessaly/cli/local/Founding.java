@@ -1,7 +1,6 @@
 package pay.tessaly.cli.local;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.AdminClient.Answer;
@@ -82,7 +81,7 @@ public final class Founding {
         }
     }
 
-    public record Outcome(boolean created, String cluster, Survival survival, List<String> unreadGateways) {}
+    public record Outcome(boolean created, String cluster, Survival survival) {}
 
     public interface Call {
         Answer send() throws InterruptedException;
@@ -123,11 +122,7 @@ public final class Founding {
         return new Outcome(
                 answer.path("created").asBoolean(),
                 answer.path("cluster").asString(),
-                new Survival(answer),
-                answer.path("unread_gateways")
-                        .valueStream()
-                        .map(JsonNode::asString)
-                        .toList());
+                new Survival(answer));
     }
 
     public void awaitReady(AdminClient node) throws InterruptedException {

@@ -67,10 +67,6 @@ public final class InitCommand implements Callable<Integer> {
                                 + (archive == null ? "; nothing was changed." : "."));
         founding.awaitReady(node);
         if (outcome.created()) {
-            outcome.unreadGateways()
-                    .forEach(url -> System.out.println("The feed at " + url
-                            + " couldn't be read, so nothing shows whether an earlier cluster used that account."
-                            + " If one did, stop these nodes and restore it."));
             awaitPreferredLeaders(node);
         }
         if (archiveUrl != null) {

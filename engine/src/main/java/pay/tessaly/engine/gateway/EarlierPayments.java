@@ -19,7 +19,7 @@ public final class EarlierPayments {
     private static final long REPEAT_MS = 1000;
 
     /** For one page, with its repeats. */
-    private static final long PATIENCE_MS = 5000;
+    private static final long PATIENCE_MS = 15_000;
 
     /**
      * @param cluster the name in the payment that was found, or empty

@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
@@ -72,17 +73,23 @@ class EarlierClusterTest {
         world.gateway().intercept(request -> isFeed(request) ? page(request, rows, its) : null);
         startEmpty();
 
-        Reply reply = init("");
-        assertThat(reply.status()).isEqualTo(status);
-        assertThat(reply.body().path("unread_gateways")).isEmpty();
+        assertThat(init("").status()).isEqualTo(status);
     }
 
-    @Test
-    void aGatewayThatIsDownIsNamedAndStopsNothing() {
-        world.gateway().intercept(_ -> new Response(503, Headers.JSON, new byte[0]));
-        startEmpty();
+    @ParameterizedTest
+    @ValueSource(ints = {401, 404, 503})
+    void aFeedThatCannotBeSearchedFoundsNothing(int status) {
+        world.found();
+        world.endFaultyTime();
+        String lost = world.placement().orElseThrow().clusterName();
+        world.client().await("PUT", "/v1/checkouts/c?wait=9", ORDER);
+        loseAll();
+        world.gateway().intercept(request -> isFeed(request) ? new Response(status, Headers.JSON, new byte[0]) : null);
 
-        assertThat(init("").body().path("unread_gateways")).hasSize(1);
+        assertThat(init("").text("code")).isEqualTo("unreadable_feed");
+        assertThat(world.placement()).isEmpty();
+        world.gateway().intercept(_ -> null);
+        assertRefused(init(""), lost);
     }
 
     private static boolean isFeed(Request request) {
