@@ -17,8 +17,19 @@ It also found a hole in the rule of 0.6.0: with three of five disks emptied, a l
 | --- | --- |
 | Inode and change time of a file | Not built. `chown -R` changes that time, and Kubernetes runs it for `fsGroup`. A restart of all pods could then halt every shard |
 | **Inode and time of creation** | Chosen. `cp -a` and `tar` change them, and a new name or new permissions don't. Writing over a file keeps both, so the seal is a new file every second |
-| A random id for the folder, in its claim | Not built. A copy has the same id. A folder that returns after an empty one has held its name is found old by its peers' memory of positions |
+| **A random id for the folder, beside its claim** | Built as well. It tells no copy, which has the same id, but it tells a folder that returns after another has held its place: see below |
 | One file name for the seal | A power cut between the seal and its record doubts a sound folder. It is the planted bug `seal-replaced-in-place`. Two names take turns |
+
+**A folder that returns.** We first left the id out, guessing that peers' memory of log positions covered this. It doesn't: a node announces its position only
+once all its shards have caught up, and the first of them commits long before. With the id ignored (the planted bug `foreign-claim-ignored`), seed 5 of `copies`
+lets `start-without` go on from the returned folder.
+
+| Option | Outcome |
+| --- | --- |
+| Doubt a folder whose peers know a later claim than it saved | Not built. A node with a full disk must claim without saving, or its peers couldn't start. It would then doubt itself |
+| Put the id in the claim's 24 random bits | Not built. Two clones that start in the same second would more often make the same claim |
+| Treat the returned folder as empty | Not built. Two nodes that were started on empty volumes by mistake would stay halted after the right ones were put back |
+| **Peers save each slot's folder, and the last claim of any other** | Chosen. The evidence stays with the peers until the folder has caught up, so no crash of the returned node erases it |
 
 **When to halt.**
 

@@ -120,9 +120,7 @@ public final class Founding {
             throw new CommandFailure("the answer to init didn't come from a Tessaly Pay node");
         }
         return new Outcome(
-                answer.path("created").asBoolean(),
-                answer.path("cluster").asString(),
-                new Survival(answer));
+                answer.path("created").asBoolean(), answer.path("cluster").asString(), new Survival(answer));
     }
 
     public void awaitReady(AdminClient node) throws InterruptedException {

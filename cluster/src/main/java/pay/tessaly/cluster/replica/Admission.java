@@ -94,7 +94,7 @@ final class Admission implements RestartGuard.Sources {
     }
 
     void probe() {
-        probes.ask(guard.nonce(), claim.isMade() ? null : shared.address());
+        probes.ask(guard.nonce(), claim.isMade() ? "" : shared.address(), claim.folder());
     }
 
     void onReport(PeerLink.Sender sender, Report report) {
@@ -118,6 +118,7 @@ final class Admission implements RestartGuard.Sources {
     }
 
     private void consider(int from, Report report) {
+        claim.onForeignClaim(report.standing().foreignClaim());
         firstReportMs = Math.min(firstReportMs, reactor.loop().nowMs());
         if (claim.isRequired() && !guard.mayStart()) {
             continuity.onReport(from, report);
@@ -177,7 +178,8 @@ final class Admission implements RestartGuard.Sources {
 
     @Override
     public FolderState folder() {
-        return shared.folder().stateOf(shardId);
+        FolderState state = shared.folder().stateOf(shardId);
+        return state == FolderState.UNDOUBTED && claim.isDisplaced() ? FolderState.OLD : state;
     }
 
     @Override

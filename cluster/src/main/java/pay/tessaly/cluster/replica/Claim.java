@@ -6,6 +6,7 @@ import java.util.function.IntPredicate;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.cluster.store.Holder;
 import pay.tessaly.cluster.store.ShardLog;
 
 /**
@@ -16,6 +17,9 @@ import pay.tessaly.cluster.store.ShardLog;
  * <p>The {@link RestartRule} takes only reports that were made in the knowledge of this claim. So by the time the new holder takes
  * part, its peers have shut the old one out and saved that, and have told it all that the old one did. To the shard the old holder
  * has then crashed, whether or not its process lives.
+ *
+ * <p>Since V0_7, peers also save which data folder made each claim: see {@link Holder}. A folder that was set aside while another
+ * held its slot lacks what that one acknowledged, and learns so when it returns.
  */
 final class Claim {
     /** What every holder has below V0_6, until it next starts. */
@@ -32,6 +36,7 @@ final class Claim {
     private final Map<Integer, Report> answers = new TreeMap<>();
     private long own;
     private long predecessor;
+    private boolean isDisplaced;
 
     Claim(Reactor reactor, ShardLog log, int replicaId) {
         this.reactor = reactor;
@@ -65,6 +70,31 @@ final class Claim {
 
     long number() {
         return own;
+    }
+
+    /** The id by which peers tell this folder from another in the same slot. It is 0 below V0_7. */
+    long folder() {
+        if (log.holder(replicaId).folder() == 0
+                && reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_7)) {
+            log.setHolder(replicaId, new Holder(reactor.loop().random().nextLong(1, Long.MAX_VALUE), 0, 0));
+        }
+        return log.holder(replicaId).folder();
+    }
+
+    /** The log has reached its floor, so it has whatever an earlier holder of the slot helped to commit. */
+    void onFloorReached() {
+        if (holds() && folder() != 0) {
+            log.setHolder(replicaId, new Holder(folder(), own, 0));
+        }
+    }
+
+    void onForeignClaim(long number) {
+        isDisplaced |= number > log.holder(replicaId).claim();
+    }
+
+    /** Whether a peer has said that another folder claimed the slot since this one last caught up. */
+    boolean isDisplaced() {
+        return isDisplaced;
     }
 
     /**

@@ -1,7 +1,6 @@
 package pay.tessaly.cluster.replica;
 
 import java.util.Arrays;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
@@ -27,11 +26,16 @@ final class Probes {
         Arrays.fill(detourAtMs, loop.nowMs() + UNANSWERED_MS);
     }
 
-    /** @param unclaimedAt this node's address while the replica has yet to make its {@link Claim}, and otherwise null */
-    void ask(long nonce, @Nullable String unclaimedAt) {
+    /**
+     * @param unclaimedAt this node's address while the replica has yet to make its {@link Claim}, and otherwise empty
+     * @param folder see {@link Claim#folder}
+     */
+    void ask(long nonce, String unclaimedAt, long folder) {
         Encodable probe = out -> {
             out.number(nonce);
-            if (unclaimedAt != null) {
+            if (folder != 0) {
+                out.text(unclaimedAt).number(folder);
+            } else if (!unclaimedAt.isEmpty()) {
                 out.text(unclaimedAt);
             }
         };

@@ -57,8 +57,11 @@ final class Referee {
             PeerLink.Sender sender, int via, Decoder probe, BooleanSupplier leads, @Nullable ProposalBatcher batcher) {
         int from = sender.replicaId();
         long nonce = probe.number();
-        if (probe.remaining() == 0
-                || probe.text().equals(reactor.view().newest().address(shardId, from))) {
+        String unclaimedAt = probe.remaining() > 0 ? probe.text() : "";
+        if (probe.remaining() > 0 && sender.holds()) {
+            log.setHolder(from, log.holder(from).claimedBy(probe.number(), log.claim(from)));
+        }
+        if (unclaimedAt.isEmpty() || unclaimedAt.equals(reactor.view().newest().address(shardId, from))) {
             report(from, via, nonce, leads);
         }
         if (sender.holds() && via == Shard.NO_REPLICA_ID) {
@@ -89,7 +92,8 @@ final class Referee {
                             !log.isClaimDurable(asker),
                             guard.folder(),
                             log.applied(),
-                            seat.continuity().isAssured())
+                            seat.continuity().isAssured(),
+                            log.holder(asker).foreignClaim())
                     : Report.Standing.vouching(vouches && hasArchive.getAsBoolean());
             probes.answer(asker, via, guard.report(nonce, leads.getAsBoolean(), standing));
         });

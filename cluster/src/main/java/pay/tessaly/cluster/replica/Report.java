@@ -25,8 +25,15 @@ record Report(long nonce, int term, LogPosition last, boolean damaged, Standing 
      * @param folder what speaks against its folder, until it reaches its floor. Only a folder of V0_7 can be known for a copy
      * @param committed the last entry that it knows to have committed
      * @param isAssured see {@link ContinuityWatch}
+     * @param foreignClaim the latest claim to the asker's slot that another folder made, or 0. Since V0_7
      */
-    record Standing(boolean vouches, boolean isUnsaved, FolderState folder, LogPosition committed, boolean isAssured)
+    record Standing(
+            boolean vouches,
+            boolean isUnsaved,
+            FolderState folder,
+            LogPosition committed,
+            boolean isAssured,
+            long foreignClaim)
             implements Encodable {
         private static final int VOUCHES = 1;
         private static final int UNSAVED = 2;
@@ -34,9 +41,10 @@ record Report(long nonce, int term, LogPosition last, boolean damaged, Standing 
         private static final int COMMITTED = 4;
         private static final int ASSURED = 5;
         private static final int COPY = 6;
+        private static final int FOREIGN_CLAIM = 7;
 
         static Standing vouching(boolean vouches) {
-            return new Standing(vouches, false, FolderState.UNDOUBTED, LogPosition.EMPTY, false);
+            return new Standing(vouches, false, FolderState.UNDOUBTED, LogPosition.EMPTY, false, 0);
         }
 
         boolean isOld() {
@@ -52,18 +60,20 @@ record Report(long nonce, int term, LogPosition last, boolean damaged, Standing 
                     .nested(COMMITTED, committed.equals(LogPosition.EMPTY) ? null : committed)
                     .flag(ASSURED, isAssured)
                     .flag(COPY, folder == FolderState.COPY)
+                    .number(FOREIGN_CLAIM, foreignClaim)
                     .end();
         }
 
         static Standing read(Decoder in) {
-            var fields = TaggedFields.readIfAny(in, COPY);
+            var fields = TaggedFields.readIfAny(in, FOREIGN_CLAIM);
             FolderState unlessCopied = fields.flag(OLD) ? FolderState.OLD : FolderState.UNDOUBTED;
             return new Standing(
                     fields.flag(VOUCHES),
                     fields.flag(UNSAVED),
                     fields.flag(COPY) ? FolderState.COPY : unlessCopied,
                     requireNonNullElse(fields.nested(COMMITTED, LogPosition::read), LogPosition.EMPTY),
-                    fields.flag(ASSURED));
+                    fields.flag(ASSURED),
+                    fields.number(FOREIGN_CLAIM));
         }
     }
 

@@ -182,9 +182,12 @@ final class Voter implements Consensus.Owner {
             roll.callAll();
         }
         admission.publishAwaited();
-        if (!guard.hasReachedFloor()) {
+        if (guard.hasReachedFloor()) {
+            claim.onFloorReached();
+        } else {
             admission.probe();
-        } else if (shared.folder().isOld(shardId) && hasCaughtUp()) {
+        }
+        if (shared.folder().isOld(shardId) && hasCaughtUp()) {
             log.sendWhenDurable(() -> shared.folder().onRefilled(shardId));
         }
         if (hasLeader()) {

@@ -23,7 +23,11 @@ record Checkpoint(long walPosition, long historyEnd, LogState log, byte[] image)
     }
 
     void writeAfterImage(Encoder out) {
-        if (log.knowsClaims()) {
+        if (log.knowsHolders()) {
+            FeatureLevel.V0_7.writeMark(out);
+            Arrays.stream(log.claims).forEach(out::number);
+            log.holders.forEach(holder -> holder.write(out));
+        } else if (log.knowsClaims()) {
             FeatureLevel.V0_6.writeMark(out);
             Arrays.stream(log.claims).forEach(out::number);
         }
@@ -35,8 +39,12 @@ record Checkpoint(long walPosition, long historyEnd, LogState log, byte[] image)
 
     static Checkpoint read(Decoder in) {
         Checkpoint checkpoint = new Checkpoint(in.number(), in.number(), LogState.read(in), in.bytes());
-        if (FeatureLevel.readMark(in).atLeast(FeatureLevel.V0_6)) {
+        FeatureLevel level = FeatureLevel.readMark(in);
+        if (level.atLeast(FeatureLevel.V0_6)) {
             Arrays.setAll(checkpoint.log.claims, _ -> in.number());
+        }
+        if (level.atLeast(FeatureLevel.V0_7)) {
+            checkpoint.log.holders.replaceAll(_ -> Holder.read(in));
         }
         if (in.remaining() > 0) {
             checkpoint.log.setFurtherEpochs(in.list(Decoder::count));

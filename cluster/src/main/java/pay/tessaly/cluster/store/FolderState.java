@@ -4,7 +4,7 @@ package pay.tessaly.cluster.store;
 public enum FolderState {
     /** Nothing does. It may still be a snapshot of a volume that no peer knows to be old. */
     UNDOUBTED,
-    /** A peer remembers that its log went further. */
+    /** A peer remembers that its log went further, or that another folder has held its place. */
     OLD,
     /** Its files were copied, so it may be of any age. */
     COPY

@@ -1,7 +1,9 @@
 package pay.tessaly.cluster.store;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -23,11 +25,15 @@ final class LogState implements Encodable {
     /** Since V0_6. */
     static final int CLAIM = 5;
 
+    /** Since V0_7. */
+    static final int HOLDER = 6;
+
     /** No log reaches this. */
     static final LogPosition UNKNOWN_LOSS = new LogPosition(Integer.MAX_VALUE, Long.MAX_VALUE);
 
     final int[] epochs = new int[Shard.MAX_REPLICAS];
     final long[] claims = new long[Shard.MAX_REPLICAS];
+    final List<Holder> holders = new ArrayList<>(Collections.nCopies(Shard.MAX_REPLICAS, Holder.UNKNOWN));
     final ArrayDeque<LogItem> unapplied = new ArrayDeque<>();
     int term;
     int filledAssignment;
@@ -105,7 +111,8 @@ final class LogState implements Encodable {
         int type = record.count();
         switch (type) {
             case TERM -> term = Math.max(term, record.count());
-            case EPOCH -> epochs[record.count()] = record.count();
+            case EPOCH -> setEpoch(record.count(), record.count());
+            case HOLDER -> holders.set(record.count(), Holder.read(record));
             case CLAIM -> claims[record.count()] = record.number();
             case FILLED -> {
                 int assignment = record.count();
@@ -132,6 +139,16 @@ final class LogState implements Encodable {
             }
             default -> throw MalformedException.unknown("log record", type);
         }
+    }
+
+    /** A slot that has moved is rightly on another folder. */
+    void setEpoch(int replicaId, int epoch) {
+        epochs[replicaId] = epoch;
+        holders.set(replicaId, Holder.UNKNOWN);
+    }
+
+    boolean knowsHolders() {
+        return !holders.stream().allMatch(Holder.UNKNOWN::equals);
     }
 
     boolean knowsClaims() {

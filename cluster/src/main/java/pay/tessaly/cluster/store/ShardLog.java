@@ -62,7 +62,7 @@ public final class ShardLog {
 
     public void raiseEpoch(int replicaId, int epoch) {
         if (epoch > state.epochs[replicaId]) {
-            state.epochs[replicaId] = epoch;
+            state.setEpoch(replicaId, epoch);
             write(start(LogState.EPOCH).number(replicaId).number(epoch));
             standingUpTo = writtenUpTo;
         }
@@ -85,6 +85,20 @@ public final class ShardLog {
         }
     }
 
+    public Holder holder(int replicaId) {
+        return state.holders.get(replicaId);
+    }
+
+    public void setHolder(int replicaId, Holder holder) {
+        if (!holder.equals(state.holders.set(replicaId, holder))) {
+            Encoder change = start(LogState.HOLDER).number(replicaId);
+            holder.write(change);
+            write(change);
+            claimsUpTo[replicaId] = writtenUpTo;
+        }
+    }
+
+    /** Whether the slot's claim and its holder are both on disk. */
     public boolean isClaimDurable(int replicaId) {
         return wal.isDurable(claimsUpTo[replicaId]);
     }

@@ -204,7 +204,8 @@ class RestartRuleTest {
                 false,
                 member.fate == Fate.COPY ? FolderState.COPY : FolderState.UNDOUBTED,
                 at(Math.max(0, member.entries - 1)),
-                false);
+                false,
+                0);
         return new Report(
                 0, member.entries, at(member.entries), member.fate == Fate.WIPED, standing, marks.get(member.entries));
     }

@@ -1,8 +1,11 @@
 package pay.tessaly.simulation.script;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
 import pay.tessaly.simulation.world.Scenario;
@@ -33,8 +36,12 @@ public final class CopiedFolders implements Scenario {
     @Override
     public void inspect() {
         time.passMs(SERVING_MS);
-        List<Runnable> scripts =
-                List.of(this::mostAreCopies, this::aCopyBesideDeadNodes, this::movedByCopying, this::fewAreCopies);
+        List<Runnable> scripts = List.of(
+                this::mostAreCopies,
+                this::aCopyBesideDeadNodes,
+                this::movedByCopying,
+                this::fewAreCopies,
+                this::aFolderReturns);
         time.any(scripts).run();
         saves.requireKept();
     }
@@ -53,11 +60,7 @@ public final class CopiedFolders implements Scenario {
 
     private void aCopyBesideDeadNodes() {
         List<MemoryDisk> real = goBack(all.subList(0, 1));
-        all.subList(0, majority).forEach(Machine::start);
-        time.passMs(SERVING_MS);
-        for (Machine dead : all.subList(majority, all.size())) {
-            world.client().await(all::getFirst, "POST", "/v1/cluster/nodes/" + dead + "/start-without", "");
-        }
+        giveUpTheMinority();
         requireHalt();
         restartOn(real);
         time.count("copies that gave up no peer", 1);
@@ -94,6 +97,59 @@ public final class CopiedFolders implements Scenario {
         time.count("copies that caught up", 1);
     }
 
+    /**
+     * A folder is set aside, and an empty one takes its place and helps to commit a write. The peers that survive stopped before the
+     * empty one had caught up, so they remember only its claim. The first folder then returns with its seal whole.
+     */
+    private void aFolderReturns() {
+        Machine swapped = all.getFirst();
+        MemoryDisk setAside = swapped.disk();
+        List<Machine> survivors = all.subList(1, majority);
+        swapped.wipe();
+        swapped.start();
+        Violation.unless(
+                time.passUntil(() -> takesPart(swapped), READY_MS), "the empty folder never joined: %s", world);
+        survivors.forEach(Machine::kill);
+        Violation.unless(
+                world.client()
+                        .await(all::getLast, "PUT", "/v1/checkouts/swapped", Probe.CHECKOUT)
+                        .isSuccess(),
+                "nothing was saved: %s",
+                world);
+        all.forEach(Machine::kill);
+        List<MemoryDisk> real = all.stream().map(Machine::disk).toList();
+        swapped.replaceDisk(setAside);
+        giveUpTheMinority();
+        time.passMs(HALTING_MS);
+        Violation.unless(
+                replicasOf(swapped).allMatch(replica -> replica.state() == ReplicaStatus.State.HALTED),
+                "a replica went on from a folder that had been set aside: %s",
+                world);
+        restartOn(real);
+        time.count("returned folders that gave up no peer", 1);
+    }
+
+    private boolean takesPart(Machine machine) {
+        return machine.isUp()
+                && replicasOf(machine)
+                                .filter(replica -> Set.of(ReplicaStatus.State.CATCHING_UP, ReplicaStatus.State.CURRENT)
+                                        .contains(replica.state()))
+                                .count()
+                        == world.placement().orElseThrow().shards().size();
+    }
+
+    private static Stream<ReplicaStatus> replicasOf(Machine machine) {
+        return machine.node().view().replicas().values().stream();
+    }
+
+    private void giveUpTheMinority() {
+        all.subList(0, majority).forEach(Machine::start);
+        time.passMs(SERVING_MS);
+        for (Machine dead : all.subList(majority, all.size())) {
+            world.client().await(all::getFirst, "POST", "/v1/cluster/nodes/" + dead + "/start-without", "");
+        }
+    }
+
     /** Stops all nodes, puts these back to before a write, and returns every node's real disk. */
     private List<MemoryDisk> goBack(List<Machine> some) {
         List<MemoryDisk> copies =
@@ -117,7 +173,7 @@ public final class CopiedFolders implements Scenario {
         Violation.unless(
                 all.stream()
                         .filter(Machine::isUp)
-                        .flatMap(machine -> machine.node().view().replicas().values().stream())
+                        .flatMap(CopiedFolders::replicasOf)
                         .allMatch(replica -> replica.state() == ReplicaStatus.State.HALTED),
                 "a replica went on from copies: %s",
                 world);
