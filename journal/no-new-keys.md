@@ -17,7 +17,7 @@
 | Require gateways to close keys | Some providers can't |
 | **Repeat under the same key while it must be remembered, and take no new one** | In 40 seeds of `faults` at a gateway that closes no keys, six payments needed the operator |
 
-**The rule** is in two places of `CallSafety`. `become` turns every proof by time bounds into `Unprovable`, also one that an
+**The rule** is in two places of `CallSafety`. `outwaitOrLeaveToOperator` turns every proof by time bounds into `Unprovable`, also one that an
 earlier release saved or passed on. `lastSendableMs` ends the repeats. The wait is committed, and below level 6 it is written as a
 proof that takes 24 days, which 0.6 honours too. Safety doesn't rest on that entry: a leader that lacks it works out the key's age itself.
 

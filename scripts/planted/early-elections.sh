@@ -18,4 +18,4 @@ plant slow-followers-depose false-alarms raft/Consensus 'patience.onFollowersSlo
 # Taking over open calls.
 plant every-call-is-young aged-calls gateway/CallSafety 'unusedMs + Math.min(replayWindowMs, MAX_REPLAY_WINDOW_MS)' 'Long.MAX_VALUE'
 plant dates-not-compared aged-calls gateway/KeyAges 'dateMs > bound.latestDateMs' true
-plant unbriefed-captures-unused early-captures gateway/InFlightCall ' && !wasUnanswered' ' && false'
+plant unbriefed-captures-unused early-captures gateway/InFlightCall ' && !doubt().wasUnanswered()' ' && false'

@@ -34,7 +34,7 @@ plant not-found-when-unsure overtaken-cancel route/Router 'call.undecided > 1' f
 # A gateway that breaks its word.
 plant trust-any-500 broken-bounds gateway/HttpGateway 'HttpAnswers.isGatewaysOwnError(response.body())' true
 plant believe-any-answer broken-bounds gateway/HttpAnswers 'fingerprint.of(operation) == expected ?' 'true ?'
-plant new-key-unclosed faults gateway/CallSafety 'canPayTwice && wanted instanceof Outwaiting' false
+plant new-key-unclosed faults gateway/CallSafety 'return !canPayTwice;' 'return true;'
 plant expired-key-sent expired-keys gateway/CallSafety 'canPayTwice && isInDoubt' false
 plant trust-key-ttl broken-bounds gateway/CallSafety 'GatewayProfile.TOLERATED_KEY_TTL_MS / 2' 86_400_000
 plant search-for-capture broken-bounds gateway/HttpGateway 'profile().needsSearch(call.ref().kind())' true
@@ -43,11 +43,11 @@ plant forget-first-reversal broken-bounds gateway/InFlightCall 'made && made.suc
 plant ignore-dropped-keys broken-bounds gateway/CallDispatcher 'inFlightCall.mayHaveRunTwice()' false
 plant prove-again-after-crash crashed-proofs gateway/LongProofs 'saved != null' false
 plant saved-proof-is-done crashed-proofs gateway/LongProofs 'saved.leftMs() - passedMs' 0
-plant any-refund-is-whole crashed-proofs gateway/InFlightCall 'dispatcher.longProofs().isWholeReversal(ref)' true
+plant any-refund-is-whole crashed-proofs gateway/CallInDoubt 'dispatcher.longProofs().isWholeReversal(call.ref())' true
 plant prove-again handed-proofs-short-keys gateway/Briefings 'briefing.lastEntry() + 1 != leader.firstEntry()' true
 plant handed-proof-is-done handed-proofs gateway/CallSafety 'ending(), proofLeftMs(nowMs)' 'ending(), 0'
 plant forget-never-sent rejections gateway/KeyUse '? Others.NONE_OF_THIS_CLUSTER : others' '? others : others'
 plant look-up-for-ever inherited-queue gateway/InFlightCall 'enqueueAfterLookUp(this)' 'enqueue(this)'
 plant no-canary stuck-calls gateway/CallSafety 'mayHaveRun() && !isFailedByOperator()' false
-plant retry-without-pause faults gateway/InFlightCall ' && safety().maySend(nowMs)' ''
+plant retry-without-pause faults gateway/CallInDoubt ' && safety.maySend(nowMs)' ''
 plant fail-while-unanswered stuck-calls gateway/CallSafety 'else if (isIrreversible() || !profile.promisesBounds())' 'else if (false)'

@@ -172,8 +172,7 @@ public final class Briefings {
             return;
         }
         lastAnswers.decrementAndGet();
-        if (mark != NO_MARK
-                && (answer == GatewayResult.Nothing.REJECTED || answer instanceof GatewayResult.Throttled)) {
+        if (mark != NO_MARK && answer.isRefusal()) {
             send.accept(new Briefing.Refusal(inFlightCall.ref(), mark));
         }
     }

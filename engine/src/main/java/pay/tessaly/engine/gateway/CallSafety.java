@@ -69,8 +69,8 @@ final class CallSafety {
 
     private final KeyUse use;
 
-    /** Until then, the key can't be forgotten before any request that was ever sent with it has arrived. */
-    private final long keyKeptUntilMs;
+    /** For this long after the key's first use, a copy arrives before the key is forgotten. */
+    private long replayWindowMs;
 
     /** The weakest that has been in force since the call was taken on. */
     private GatewayProfile profile;
@@ -81,17 +81,13 @@ final class CallSafety {
     /** By the gateway's bounds, whatever it made would have shown by now. */
     private boolean isLongUnseen;
 
-    /**
-     * It starts with a look-up or a closing, unless {@link #firstUsed} follows.
-     *
-     * @param replayWindowMs for this long after the key's first use, a copy arrives before the key is forgotten
-     */
+    /** It starts with a look-up or a closing, unless {@link #firstUsed} follows. */
     CallSafety(GatewayProfile profile, OperationRef.Kind kind, boolean canPayTwice, KeyUse use, long replayWindowMs) {
         this.profile = profile;
         this.kind = kind;
         this.canPayTwice = canPayTwice;
         this.use = use;
-        keyKeptUntilMs = use.firstSentMs() + replayWindowMs;
+        this.replayWindowMs = replayWindowMs;
         stopReplays();
     }
 
@@ -99,14 +95,23 @@ final class CallSafety {
         return state;
     }
 
-    /** Every proof by the gateway's bounds starts here, an earlier release's too, so this is where one is refused. */
-    private void become(CallState wanted) {
-        CallState next = canPayTwice && wanted instanceof Outwaiting ? new Unprovable() : wanted;
-        if (next instanceof Unprovable && !closesKeys()) {
-            raise(Doubt.UNPROVABLE);
-        }
+    private void become(CallState next) {
         Invariant.check(state.mayBecome(next), "a key that is given up is never sent again, nor a proof undone");
+        Invariant.check(mayOutwait() || !(next instanceof Outwaiting), "no wait proves a call that could pay twice");
         state = next;
+    }
+
+    private boolean mayOutwait() {
+        return !canPayTwice;
+    }
+
+    /** Every proof by the gateway's bounds starts here, an earlier release's too. A call that could pay twice gets none. */
+    private void outwaitOrLeaveToOperator(Outcome.Result ending, long provableAtMs) {
+        if (mayOutwait()) {
+            become(new Outwaiting(ending, provableAtMs));
+        } else {
+            becomeUnprovable();
+        }
     }
 
     /** A lost cluster may have used any key of a call, so closing for its sake would never come to an unused one. */
@@ -126,19 +131,20 @@ final class CallSafety {
     /** The copy that was sent last was the first. */
     CallSafety firstUsed() {
         use.sent(use.lastSentMs());
-        become(new Replayable(Math.min(keyKeptUntilMs, use.lastSentMs() + MAX_REPLAY_WINDOW_MS)));
+        become(new Replayable(Math.min(keyKeptUntilMs(), use.lastSentMs() + MAX_REPLAY_WINDOW_MS)));
         return this;
     }
 
     /** Nobody had used the key by then, so copies may follow as after a first use, with no look-up. One that must be closed still is. */
-    void wasUnusedUntil(long unusedMs, long replayWindowMs) {
+    void wasUnusedUntil(long unusedMs) {
         if (state instanceof LookingUp) {
             become(new Replayable(unusedMs + Math.min(replayWindowMs, MAX_REPLAY_WINDOW_MS)));
         }
     }
 
     /** Takes the profile that is in force. What it no longer promises is dropped from a proof that is under way. */
-    void goBy(GatewayProfile inForce) {
+    void goBy(GatewayProfile inForce, long windowMs) {
+        replayWindowMs = windowMs;
         GatewayProfile before = profile;
         profile = before.and(inForce);
         if (profile.equals(before)) {
@@ -219,8 +225,10 @@ final class CallSafety {
         boolean noneRan = note.copies() != Copies.MAY_HAVE_RUN && ending == Outcome.Result.DECLINED;
         if (noneRan && !(state instanceof HoldVoided)) {
             become(new RuledOut(ending, atMs));
+        } else if (state instanceof GivenUp givenUp && provableAtMs() != NEVER) {
+            become(givenUp.provableAt(atMs));
         } else {
-            become(state instanceof GivenUp givenUp ? givenUp.provableAt(atMs) : new Outwaiting(ending, atMs));
+            outwaitOrLeaveToOperator(ending, atMs);
         }
     }
 
@@ -232,7 +240,7 @@ final class CallSafety {
      */
     void resumeProof(long leftMs, long nowMs) {
         if (profile.promisesBounds()) {
-            long promisedMs = nowMs < keyKeptUntilMs ? nowMs + 2 * lagMs() : outwaitedMs();
+            long promisedMs = nowMs < keyKeptUntilMs() ? nowMs + 2 * lagMs() : outwaitedMs();
             awaitNewKey(Math.max(promisedMs, nowMs + leftMs));
         } else {
             becomeUnprovable();
@@ -302,8 +310,8 @@ final class CallSafety {
             onRejected();
             return OptionalLong.empty();
         }
-        if (gatewayResult == GatewayResult.Nothing.NOT_ADMITTED && canPayTwice) {
-            // Its key's life hasn't begun, so a long outage leaves no payment to an operator.
+        if (gatewayResult == GatewayResult.Nothing.NOT_ADMITTED) {
+            // This copy had no effect, so it starts no key's life, and an outage leaves nothing to prove.
             return OptionalLong.empty();
         }
         use.unanswered();
@@ -327,7 +335,7 @@ final class CallSafety {
         } else if (kind == OperationRef.Kind.CAPTURE && profile.needsSearch(kind)) {
             awaitNewKey(Math.max(outwaitedMs(), nowMs + GatewayProfile.TOLERATED_SEARCH_LAG_MS));
             return OptionalLong.of(proofLeftMs(nowMs));
-        } else if (nowMs >= keyKeptUntilMs) {
+        } else if (nowMs >= keyKeptUntilMs()) {
             awaitNewKey(outwaitedMs());
         } else if (errors > 1) {
             awaitNewKey(nowMs + lagMs());
@@ -361,7 +369,7 @@ final class CallSafety {
             become(new LookingUp());
             raise(Doubt.UNPROVABLE);
         } else {
-            become(new Outwaiting(Outcome.Result.DECLINED, withSlack(outwaitedMs())));
+            outwaitOrLeaveToOperator(Outcome.Result.DECLINED, withSlack(outwaitedMs()));
         }
     }
 
@@ -370,18 +378,17 @@ final class CallSafety {
      *
      * @param vouchedMs see {@link AbsenceProof#vouchedMs}
      */
-    Outcome.@Nullable Result onLookedUp(
-            GatewayResult gatewayResult, long askedMs, long nowMs, long replayWindowMs, long vouchedMs) {
+    Outcome.@Nullable Result onLookedUp(GatewayResult gatewayResult, long askedMs, long nowMs, long vouchedMs) {
         boolean absent = showsAbsence(gatewayResult);
         if (isFailedByOperator()) {
             return gatewayResult.isAnswer() && askedMs >= provableAtMs() ? ending() : null;
         }
         isLongUnseen |= absent && awaitsOperator() && askedMs >= outwaitedMs();
         long knownMs = needsWitness() ? Math.min(vouchedMs, nowMs) : nowMs;
-        if (absent && state instanceof Live && nowMs >= lastSendableMs(replayWindowMs)) {
+        if (absent && state instanceof Live && nowMs >= lastSendableMs()) {
             becomeUnprovable();
         } else if (absent && state instanceof Live) {
-            allowReplay(askedMs, nowMs, replayWindowMs, knownMs);
+            allowReplay(askedMs, nowMs, knownMs);
         }
         return absent && askedMs >= provableAtMs() && isProved(knownMs) ? ending() : null;
     }
@@ -428,7 +435,7 @@ final class CallSafety {
      * @param witnessedMs nothing was made until then. If every copy had been outwaited by then, that stays true, and in a brownout no
      *     witness is fresh
      */
-    private void allowReplay(long askedMs, long nowMs, long replayWindowMs, long witnessedMs) {
+    private void allowReplay(long askedMs, long nowMs, long witnessedMs) {
         boolean staysTrue = profile.promisesBounds() && witnessedMs >= outwaitedMs();
         long knownMs = staysTrue ? Math.max(witnessedMs, askedMs) : witnessedMs;
         if (!isVouched(knownMs + MAX_REPLAY_WINDOW_MS > nowMs)) {
@@ -437,8 +444,7 @@ final class CallSafety {
         if (canPayTwice && profile.promisesBounds()) {
             use.ruleOutLostCluster();
         }
-        long untilMs = Math.min(
-                Math.min(askedMs + replayWindowMs, knownMs + MAX_REPLAY_WINDOW_MS), lastSendableMs(replayWindowMs));
+        long untilMs = Math.min(Math.min(askedMs + replayWindowMs, knownMs + MAX_REPLAY_WINDOW_MS), lastSendableMs());
         if (untilMs > nowMs) {
             become(new Replayable(untilMs));
         } else if (!mayHaveRun() || (askedMs >= outwaitedMs() && isBounded())) {
@@ -452,9 +458,14 @@ final class CallSafety {
      * A later copy could meet a gateway that has forgotten the key, and whose search has missed what an earlier copy made. A call
      * that only a lost cluster may have sent has no known age. The operator's resume stands for it, if the gateway promises bounds.
      */
-    private long lastSendableMs(long replayWindowMs) {
+    private long lastSendableMs() {
         boolean isInDoubt = profile.promisesBounds() ? use.oursMayHaveRun() : mayHaveRun();
-        return canPayTwice && isInDoubt ? use.firstSentMs() + replayWindowMs : NEVER;
+        return canPayTwice && isInDoubt ? keyKeptUntilMs() : NEVER;
+    }
+
+    /** Until then, the key can't be forgotten before every copy that was sent with it has arrived. */
+    private long keyKeptUntilMs() {
+        return use.firstSentMs() + replayWindowMs;
     }
 
     private boolean isProved(long knownMs) {
@@ -506,11 +517,12 @@ final class CallSafety {
 
     /** @param visibleAtMs when a look-up shows whatever the old key has made */
     private void awaitNewKey(long visibleAtMs) {
-        become(new Outwaiting(Outcome.Result.KEY_DEAD, withSlack(visibleAtMs)));
+        outwaitOrLeaveToOperator(Outcome.Result.KEY_DEAD, withSlack(visibleAtMs));
     }
 
     void becomeUnprovable() {
         become(new Unprovable());
+        raise(closesKeys() ? Doubt.NONE : Doubt.UNPROVABLE);
     }
 
     /** Whether it could pay twice, and only the gateway or an operator can end it now. */

@@ -62,7 +62,7 @@ sealed interface CallState {
                 case RuledOut _ -> new RuledOut(ending(), atMs);
                 case HoldVoided _ -> new HoldVoided(atMs);
                 case FailedByOperator _ -> new FailedByOperator(atMs);
-                case Unprovable _ -> new Outwaiting(ending(), atMs);
+                case Unprovable _ -> this;
             };
         }
     }

@@ -71,6 +71,11 @@ public sealed interface GatewayResult {
         return result() != Meters.CallResult.NO_ANSWER && !(this instanceof Throttled);
     }
 
+    /** Whether the request had no effect. It says nothing of earlier copies. */
+    default boolean isRefusal() {
+        return this instanceof Throttled || this == Nothing.REJECTED || this == Nothing.NOT_ADMITTED;
+    }
+
     /** Whether it shows nothing of the gateway's service, not even that it is up. */
     default boolean isSilence() {
         return this == Nothing.NO_ANSWER || this == Nothing.NOT_ADMITTED;

@@ -6,17 +6,17 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.admission.CallCounts;
 import pay.tessaly.engine.admission.Priority;
+import pay.tessaly.engine.gateway.CallInDoubt.Next;
 import pay.tessaly.engine.gateway.CallProgress.Activity;
 import pay.tessaly.engine.gateway.CallProgress.Doubt;
 import pay.tessaly.engine.metrics.Meters.CallResult;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
-import pay.tessaly.money.saga.SpoiledKeys;
 
 /**
  * Drives one gateway call to its outcome: it makes the requests and paces them. A call's first copy needs no thought,
- * and from then on {@link CallSafety} says what may be sent and what is proved.
+ * and if that shows no operation, a {@link CallInDoubt} chooses what follows.
  */
 final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     private final CallDispatcher dispatcher;
@@ -38,15 +38,10 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     CallCounts.State state = CallCounts.State.ACTIVE;
 
     /** Null until something has gone wrong, unless another may have used the key. */
-    private @Nullable CallSafety safety;
+    private @Nullable CallInDoubt doubt;
 
     /** A reversal's decline, which is reported after one more search. */
     private @Nullable Outcome decline;
-
-    private @Nullable AbsenceProof absence;
-
-    /** An operation that the settlement feed has under its reference, which the next request reads. */
-    private @Nullable String settled;
 
     private @Nullable String pending;
     private int pendingAnswers;
@@ -56,17 +51,10 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     /** The gateway has shown its operation. */
     private boolean shown;
 
-    /** See {@link Briefing.Copies#FIRST_UNDER_WAY}. */
-    private boolean isUnderWayElsewhere;
-
-    /** No earlier leader has had an answer with its operation while it led. */
-    private boolean wasUnanswered;
-
     private boolean idWasTooLong;
     private boolean over;
 
     private Activity activity = Activity.QUEUED;
-    private Inquiry inquiry = Inquiry.LOOK_UP;
     private @Nullable CallResult lastResult;
     private int requests;
     private long pauseEndMs;
@@ -81,56 +69,24 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         this.origin = origin;
         scheduler = dispatcher.gateways().of(call);
         if (origin != CallSafety.Origin.NOBODY) {
-            // Every proof counts from when the last earlier leader has stopped sending.
-            long leftMs = dispatcher.leader().earlierLeaseLeftMs();
-            long stoppedMs = dispatcher.loop().nowMs() + leftMs;
-            long firstMs = stoppedMs - leftMs - ageMs;
-            if (origin == CallSafety.Origin.EARLIER_LEADER && givesMoney()) {
-                firstMs = Math.max(firstMs, dispatcher.unusedUntilMs(call).orElse(firstMs));
-            }
-            safety = newSafety(call.ref(), new KeyUse(origin, firstMs, stoppedMs));
+            doubt = CallInDoubt.inherited(this, dispatcher, call, ageMs);
             pendingAnswers = dispatcher.longProofs().isWithBank(call) ? PollSchedule.WITH_BANK : 0;
-            if (call.isBarred()) {
-                safety.bar(stoppedMs);
-            }
-            dispatcher.longProofs().resume(call.ref(), safety, stoppedMs);
-            if (origin == CallSafety.Origin.EARLIER_LEADER && isOfSale()) {
-                dispatcher.unusedUntilMs(call).ifPresent(this::wasUnusedUntil);
-            }
         }
         scheduler.opened(this);
     }
 
     /** A shopper waits for these two kinds. The others are few, and a copy of theirs would restart a proof that is being passed on. */
-    private boolean isOfSale() {
+    boolean isOfSale() {
         return kind == OperationRef.Kind.AUTHORIZATION || kind == OperationRef.Kind.CAPTURE;
     }
 
-    private void wasUnusedUntil(long unusedMs) {
-        safety().wasUnusedUntil(unusedMs, scheduler.safeWindowMs());
-    }
-
-    private CallSafety newSafety(OperationRef ref, KeyUse use) {
-        boolean canPayTwice = givesMoney() && !dispatcher.longProofs().isWholeReversal(ref);
-        return new CallSafety(scheduler.gateway().profile(), kind, canPayTwice, use, scheduler.safeWindowMs());
-    }
-
     /** Without one, the latest request was the key's first use, if there has been any. */
-    private CallSafety safety() {
-        if (safety == null) {
-            long sentMs = requests == 0 ? dispatcher.loop().nowMs() : askedMs;
-            safety = newSafety(ref(), new KeyUse(CallSafety.Origin.NOBODY, sentMs, sentMs))
-                    .firstUsed();
+    private CallInDoubt doubt() {
+        if (doubt == null) {
+            doubt = CallInDoubt.firstSentAt(
+                    this, dispatcher, requests == 0 ? dispatcher.loop().nowMs() : askedMs);
         }
-        safety.goBy(scheduler.gateway().profile());
-        return safety;
-    }
-
-    private AbsenceProof absence() {
-        if (absence == null) {
-            absence = dispatcher.absenceProof(call());
-        }
-        return absence;
+        return doubt;
     }
 
     private long ageMs(GatewayCall call) {
@@ -143,7 +99,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
 
     /** It may stay open for days, so its searches go as polls. Else many such calls would take a small gateway from all new ones. */
     boolean isLeftToOperator() {
-        return safety != null && safety.isLeftToOperator();
+        return doubt != null && doubt.safety().isLeftToOperator();
     }
 
     /** Whether it waits for a bank or an operator, and not for the gateway's capacity. */
@@ -191,17 +147,12 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         long leftMs = activity == Activity.PAUSED
                 ? Math.max(0, pauseEndMs - dispatcher.loop().nowMs())
                 : 0;
-        Doubt doubt = safety != null && pending == null ? safety.doubt() : Doubt.NONE;
+        Doubt why = doubt != null && pending == null ? doubt.safety().doubt() : Doubt.NONE;
         if (idWasTooLong) {
-            doubt = dispatcher.level().atLeast(FeatureLevel.V0_5) ? Doubt.ID_TOO_LONG : Doubt.UNPROVABLE;
+            why = dispatcher.level().atLeast(FeatureLevel.V0_5) ? Doubt.ID_TOO_LONG : Doubt.UNPROVABLE;
         }
         return new CallProgress(
-                ref(),
-                activity,
-                requests,
-                lastResult,
-                unknown && doubt == Doubt.NONE ? Doubt.NO_OUTCOME : doubt,
-                leftMs);
+                ref(), activity, requests, lastResult, unknown && why == Doubt.NONE ? Doubt.NO_OUTCOME : why, leftMs);
     }
 
     /** Makes the next request, if this replica is sure that it still leads. Returns whether it did. */
@@ -218,7 +169,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             requeueAfter(RetrySchedule.FIRST_PAUSE_MS);
             return false;
         }
-        if (isOutdated(call.ref()) && safety().withdraw()) {
+        if (isOutdated(call.ref()) && doubt().withdraw()) {
             activity = Activity.SAVING;
             dispatcher.report(this, new Outcome(call.ref(), Outcome.Result.KEY_DEAD, ""));
             return false;
@@ -232,35 +183,14 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         } else if (pending != null) {
             activity = Activity.POLLING;
             gateway.read(call, pending, this);
-        } else if (settled != null) {
-            activity = Activity.POLLING;
-            String operation = settled;
-            settled = null;
-            gateway.read(call, operation, this);
-        } else if (safety == null || safety().trySend(askedMs)) {
+        } else if (doubt == null) {
             activity = Activity.SENDING;
             gateway.send(call, scheduler.meters().tracer().gatewayCall(call.ref(), this));
         } else {
-            activity = Activity.SEARCHING;
-            inquire(call, gateway);
+            activity = doubt.choose(lastResult, askedMs);
+            doubt.ask(activity, call);
         }
         return true;
-    }
-
-    private void inquire(GatewayCall call, Gateway gateway) {
-        if (inquiry == Inquiry.CLOSING && lastResult != CallResult.THROTTLED) {
-            inquiry = safety().needsNoBounds() ? Inquiry.LOOK_UP : Inquiry.GLANCE;
-            gateway.lookUp(call, this);
-        } else if (safety().mustClose()) {
-            inquiry = Inquiry.CLOSING;
-            gateway.closeKey(call, (answer, _) -> accept(answer));
-        } else if (safety().awaitsCanary(absence(), askedMs)) {
-            inquiry = Inquiry.CANARY;
-            absence().searchCanary(this::onCanary);
-        } else {
-            inquiry = Inquiry.LOOK_UP;
-            gateway.lookUp(call, this);
-        }
     }
 
     /** Whether it would give back money that the gateway has taken back since, and isn't known to have made an operation. */
@@ -276,13 +206,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         dispatcher.loop().schedule(delayMs, () -> scheduler.enqueue(this));
     }
 
-    /** For an answer that is no refusal. A stored error comes from the call's own service, and a canary from any. */
-    boolean showsServiceUp(GatewayResult answer) {
-        return activity == Activity.SENDING
-                || (answer.isOperation() && !(activity == Activity.SEARCHING && inquiry == Inquiry.CANARY));
-    }
-
-    private void onCanary(GatewayResult gatewayResult) {
+    void onCanary(GatewayResult gatewayResult) {
         scheduler.observe(this, gatewayResult, askedMs, requests == 1);
         if (gatewayResult.isOperation() || gatewayResult == GatewayResult.Nothing.NOT_FOUND) {
             startAfter(0);
@@ -318,7 +242,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         if (decided.succeeded() && canaries.wantsSample(askedMs)) {
             canaries.add(
                     ref(),
-                    safety == null && pending == null ? askedMs : ShardFeed.NEVER,
+                    doubt == null && pending == null ? askedMs : ShardFeed.NEVER,
                     dispatcher.loop().nowMs());
         }
         // The gateway declines a copy for its hold's void, which says nothing of the leg.
@@ -369,74 +293,30 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             scheduler.meters().log().mismatch(ref());
         }
         long nowMs = dispatcher.loop().nowMs();
+        Next next;
         if (answered == Activity.SENDING) {
-            dispatcher.longProofs().onSent(ref(), safety(), gatewayResult, nowMs);
+            next = doubt().onSent(gatewayResult, nowMs);
         } else if (answered == Activity.SEARCHING) {
-            OwnRows rows = absence().rows();
-            boolean rowsCount = !safety().isFailedByOperator() || !rows.areDisowned();
-            if (rowsCount && findsInFeed(gatewayResult, nowMs)) {
-                return;
-            }
-            if (inquiry == Inquiry.GLANCE) {
-                afterGlance(gatewayResult);
-                return;
-            }
-            Outcome.Result proved = inquiry == Inquiry.CLOSING
-                    ? safety().onClosed(gatewayResult)
-                    : safety().onLookedUp(
-                                    gatewayResult,
-                                    askedMs,
-                                    nowMs,
-                                    scheduler.safeWindowMs(),
-                                    absence().vouchedMs());
-            boolean mayBeInUnknownRow = rowsCount && rows.haveUnknown();
-            if (proved != null && !mayBeInUnknownRow) {
-                dispatcher.report(this, new Outcome(ref(), proved, ""));
-                return;
-            }
-            if (mayBeInUnknownRow && !safety().maySend(nowMs)) {
-                settled = rows.toRead(nowMs);
-            }
+            next = doubt().onSearched(gatewayResult, askedMs, nowMs);
         } else if (pending == null) {
-            settled = absence().rows().onRead(gatewayResult, nowMs);
-            if (settled != null) {
-                startAfter(0);
-                return;
+            next = doubt().onRowRead(gatewayResult, nowMs);
+        } else {
+            next = gatewayResult instanceof GatewayResult.Throttled ? Next.Simply.RETRY : Next.Simply.RETRY_AS_UNKNOWN;
+        }
+        switch (next) {
+            case Next.Report(Outcome.Result proved) -> dispatcher.report(this, new Outcome(ref(), proved, ""));
+            case Next.AskAfter(long delayMs) -> startAfter(delayMs);
+            case Next.Simply.SEND_COPY -> {
+                pendingAnswers = pending == null ? 0 : pendingAnswers;
+                activity = Activity.QUEUED;
+                scheduler.enqueueAfterLookUp(this);
+            }
+            case Next.Simply.RETRY -> retry(RetrySchedule.askedPauseMs(gatewayResult));
+            case Next.Simply.RETRY_AS_UNKNOWN -> {
+                markUnknown();
+                retry(0);
             }
         }
-        if (gatewayResult instanceof GatewayResult.Throttled(long retryAfterMs)) {
-            retry(Math.min(retryAfterMs, RetrySchedule.MAX_RETRY_AFTER_MS));
-        } else if (gatewayResult == GatewayResult.Nothing.NOT_FOUND && safety().maySend(nowMs)) {
-            pendingAnswers = pending == null ? 0 : pendingAnswers;
-            activity = Activity.QUEUED;
-            scheduler.enqueueAfterLookUp(this);
-        } else {
-            markUnknown();
-            retry(0);
-        }
-    }
-
-    private void afterGlance(GatewayResult gatewayResult) {
-        if (gatewayResult == GatewayResult.Nothing.NOT_FOUND) {
-            startAfter(0);
-        } else {
-            retry(0);
-        }
-    }
-
-    /** Whatever has other terms is the look-up's to judge. */
-    private boolean findsInFeed(GatewayResult lookedUp, long nowMs) {
-        if (lookedUp != GatewayResult.Nothing.REFERENCE_TAKEN
-                && scheduler.gateway().profile().needsSearch(kind)
-                && absence().rows().haveSettled()) {
-            settled = absence().rows().toRead(nowMs);
-        }
-        if (settled == null) {
-            return false;
-        }
-        safety().onSettledUnseen();
-        startAfter(lookedUp.isAnswer() ? 0 : RetrySchedule.FIRST_PAUSE_MS);
-        return true;
     }
 
     Briefing.@Nullable Note note() {
@@ -444,32 +324,35 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             return null;
         }
         if (isOfSale() && dispatcher.level().atLeast(FeatureLevel.V0_5)) {
-            if (safety == null || (isUnderWayElsewhere && requests == 0)) {
+            if (doubt == null || isOnlyUnderWayElsewhere()) {
                 return new Briefing.Note(
                         ref(), isUntouched() ? Briefing.Copies.NONE : Briefing.Copies.FIRST_UNDER_WAY, null, 0);
             }
         }
-        if (safety == null) {
+        if (doubt == null) {
             return requests == 0 && givesMoney() ? new Briefing.Note(ref(), Briefing.Copies.NONE, null, 0) : null;
         }
-        return safety.note(ref(), isSending(), dispatcher.loop().nowMs());
+        return doubt.safety().note(ref(), isSending(), dispatcher.loop().nowMs());
     }
 
     /** Whether it gives money, and every answer to this leader's copies was a rejection, or said that the gateway is too busy. */
     boolean hasOnlyMetRefusals() {
-        return givesMoney() && !over && !shown && (safety == null || !safety.hasUnansweredCopy());
+        return givesMoney()
+                && !over
+                && !shown
+                && (doubt == null || !doubt.safety().hasUnansweredCopy());
     }
 
     /** See {@link CallSafety#mayHaveRun}. */
     boolean mayHaveRun() {
-        return safety != null && safety.mayHaveRun();
+        return doubt != null && doubt.safety().mayHaveRun();
     }
 
     boolean isSending() {
         return activity == Activity.SENDING;
     }
 
-    private boolean givesMoney() {
+    boolean givesMoney() {
         return CallSafety.movesMoney(kind) && kind != OperationRef.Kind.CAPTURE;
     }
 
@@ -477,16 +360,13 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         if (origin != CallSafety.Origin.EARLIER_LEADER) {
             return;
         }
-        safety().adopt(note, dispatcher.loop().nowMs());
-        isUnderWayElsewhere |= note.copies() == Briefing.Copies.FIRST_UNDER_WAY;
-        wasUnanswered |= isUnderWayElsewhere || note.copies().rulesOutAll();
+        doubt().adopt(note, requests > 0, dispatcher.loop().nowMs());
         if (requests > 0 || !isOfSale()) {
             return;
         }
         if (note.copies() == Briefing.Copies.NONE) {
-            wasUnusedUntil(dispatcher.loop().nowMs());
             hurry();
-        } else if (isUnderWayElsewhere && activity == Activity.PAUSED) {
+        } else if (isOnlyUnderWayElsewhere() && activity == Activity.PAUSED) {
             dispatcher.pauses().remove(this, pauseEndMs);
             startAfter(RetrySchedule.passingOnMs(dispatcher.loop().random()));
         }
@@ -494,34 +374,32 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
 
     /** For an authorization. */
     boolean mayHaveCapturesOfEarlierLeader() {
-        return origin == CallSafety.Origin.EARLIER_LEADER && !wasUnanswered;
+        return origin == CallSafety.Origin.EARLIER_LEADER && !doubt().wasUnanswered();
     }
 
     boolean mayHaveRunTwice() {
-        return safety != null && safety.mayHaveRunTwice() && !(isUnderWayElsewhere && requests == 0);
+        return doubt != null && doubt.safety().mayHaveRunTwice() && !isOnlyUnderWayElsewhere();
+    }
+
+    /** Whether its one copy is an earlier leader's, which will pass the answer on. */
+    private boolean isOnlyUnderWayElsewhere() {
+        return doubt != null && doubt.isUnderWayElsewhere() && requests == 0;
     }
 
     /** Whether nobody has used its key: it was opened in this term as leader, and has made no request. */
     boolean isUntouched() {
-        return !over && safety == null && requests == 0;
+        return !over && doubt == null && requests == 0;
     }
 
     /** Returns false if the gateway has the operation or its feed may, which then only the gateway can decide. */
     boolean failByOperator() {
-        if (absence().rows().haveUnknown() && !absence().rows().areDisowned()) {
+        boolean isNoLongerShown = lastResult == CallResult.REJECTED || lastResult == CallResult.MISMATCH;
+        if ((pending != null && !isNoLongerShown) || doubt().mayBeInFeed()) {
             return false;
         }
-        if (lastResult == CallResult.REJECTED || lastResult == CallResult.MISMATCH) {
-            // If it was pending, the gateway no longer shows it.
-            pending = null;
-        }
-        if (pending == null) {
-            safety().failByOperator();
-            if (dispatcher.longProofs().lacksWord(ref())) {
-                dispatcher.longProofs().save(ref(), SpoiledKeys.Cause.OPERATOR, 0);
-            }
-        }
-        return pending == null;
+        pending = null;
+        doubt().failByOperator();
+        return true;
     }
 
     boolean isPendingAs(String operation) {
@@ -559,7 +437,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
 
     void retry(long atLeastMs) {
         if (!over) {
-            if (safety != null && safety.awaitsOperator() && pending == null) {
+            if (doubt != null && doubt.safety().awaitsOperator() && pending == null) {
                 dispatcher.longProofs().saveWaitForOperator(ref());
             }
             dispatcher.gatherer().release(this);
@@ -568,7 +446,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
                 pauseMs += PollSchedule.pauseForOperatorMs(ageMs(call()));
             }
             long nowMs = dispatcher.loop().nowMs();
-            startAfter(atLeastMs + (safety == null ? pauseMs : safety.shortenForProof(pauseMs, nowMs)));
+            startAfter(atLeastMs + (doubt == null ? pauseMs : doubt.safety().shortenForProof(pauseMs, nowMs)));
         }
     }
 

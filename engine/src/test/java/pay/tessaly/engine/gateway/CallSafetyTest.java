@@ -7,6 +7,7 @@ import static pay.tessaly.engine.gateway.GatewayResult.Nothing.NO_ANSWER;
 import static pay.tessaly.engine.gateway.GatewayResult.Nothing.REFERENCE_TAKEN;
 import static pay.tessaly.engine.gateway.GatewayResult.Nothing.REJECTED;
 
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,7 +30,7 @@ class CallSafetyTest {
                 safety.onSent(laterAnswers, nowMs);
                 continue;
             }
-            Outcome.Result result = safety.onLookedUp(NOT_FOUND, nowMs, nowMs, WINDOW_MS, nowMs);
+            Outcome.Result result = safety.onLookedUp(NOT_FOUND, nowMs, nowMs, nowMs);
             if (result != null) {
                 return result + " " + nowMs / 1000;
             }
@@ -55,7 +56,7 @@ class CallSafetyTest {
             if (origin == Origin.NOBODY) {
                 safety.firstUsed().onSent(NO_ANSWER, 0);
             }
-            safety.onLookedUp(NOT_FOUND, 30_000, 30_000, 30_000, 30_000);
+            safety.onLookedUp(NOT_FOUND, 30_000, 30_000, 30_000);
             assertThat(safety.trySend(30_000)).isFalse();
             assertThat(safety.awaitsOperator()).isTrue();
         }
@@ -66,12 +67,23 @@ class CallSafetyTest {
         CallSafety safety = safety(BOUNDED, Kind.PAYOUT, Origin.NOBODY, 30_000).firstUsed();
         safety.onSent(new GatewayResult.Throttled(0), 0);
         safety.onSent(GatewayResult.Nothing.NOT_ADMITTED, 0);
-        safety.onLookedUp(NOT_FOUND, 100_000, 100_000, 30_000, 100_000);
+        safety.onLookedUp(NOT_FOUND, 100_000, 100_000, 100_000);
         assertThat(safety.trySend(100_000)).isTrue();
         safety.onSent(NO_ANSWER, 105_000);
-        safety.onLookedUp(NOT_FOUND, 125_000, 125_000, 30_000, 125_000);
+        safety.onLookedUp(NOT_FOUND, 125_000, 125_000, 125_000);
         assertThat(safety.trySend(129_999)).isTrue();
         assertThat(safety.trySend(130_000)).isFalse();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aCopyThatWasNotAdmittedLeavesNoDoubt(Kind kind) {
+        CallSafety safety = firstSentAtZero(BOUNDED.with(Set.of(GatewayProfile.Feature.CLOSES_KEYS)), kind);
+        safety.onSent(GatewayResult.Nothing.NOT_ADMITTED, 0);
+        assertThat(safety.mayHaveRun()).isFalse();
+        assertThat(safety.mustClose()).isFalse();
+        assertThat(safety.trySend(1000)).isTrue();
+        assertThat(safety.mayHaveRunTwice()).isFalse();
     }
 
     @Test
@@ -110,8 +122,7 @@ class CallSafetyTest {
         safety.onSent(KEY_SPOILED, 0);
         long dueMs = safety.shortenForProof(60_000, 0);
 
-        assertThat(safety.onLookedUp(NOT_FOUND, dueMs - 1, dueMs, WINDOW_MS, dueMs))
-                .isNull();
+        assertThat(safety.onLookedUp(NOT_FOUND, dueMs - 1, dueMs, dueMs)).isNull();
         assertThat(safety.shortenForProof(4000, dueMs)).isEqualTo(500);
     }
 
@@ -121,8 +132,7 @@ class CallSafetyTest {
         safety.onSent(KEY_SPOILED, 0);
         long dueMs = safety.shortenForProof(60_000, 0);
 
-        assertThat(safety.onLookedUp(NOT_FOUND, dueMs, dueMs, WINDOW_MS, dueMs - 2300))
-                .isNull();
+        assertThat(safety.onLookedUp(NOT_FOUND, dueMs, dueMs, dueMs - 2300)).isNull();
 
         assertThat(safety.shortenForProof(4000, dueMs)).isEqualTo(500);
         assertThat(safety.shortenForProof(4000, dueMs + 500)).isEqualTo(1000);
@@ -150,7 +160,7 @@ class CallSafetyTest {
         CallSafety safety = firstSentAtZero(BOUNDED, Kind.PAYOUT);
         safety.failByOperator();
         safety.onSent(late, 1000);
-        assertThat(safety.onLookedUp(late, 2000, 2000, WINDOW_MS, 2000)).isNull();
+        assertThat(safety.onLookedUp(late, 2000, 2000, 2000)).isNull();
         assertThat(safety.state()).isInstanceOf(CallState.FailedByOperator.class);
         assertThat(safety.trySend(2000)).isFalse();
     }
@@ -169,9 +179,9 @@ class CallSafetyTest {
         CallSafety safety = firstSentAtZero(BOUNDED, Kind.PAYOUT);
         assertThat(safety.trySend(9000)).isTrue();
         assertThat(safety.trySend(10_000)).isFalse();
-        safety.onLookedUp(NO_ANSWER, 10_000, 15_000, WINDOW_MS, 15_000);
+        safety.onLookedUp(NO_ANSWER, 10_000, 15_000, 15_000);
         assertThat(safety.trySend(15_000)).isFalse();
-        safety.onLookedUp(NOT_FOUND, 16_000, 17_000, WINDOW_MS, 17_000);
+        safety.onLookedUp(NOT_FOUND, 16_000, 17_000, 17_000);
         assertThat(safety.trySend(26_000)).isTrue();
         assertThat(safety.trySend(27_000)).isFalse();
     }
@@ -183,26 +193,25 @@ class CallSafetyTest {
         CallSafety safety =
                 safety(slow, Kind.AUTHORIZATION, Origin.NOBODY, windowMs).firstUsed();
         safety.onSent(new GatewayResult.Throttled(0), 0);
-        safety.onLookedUp(NOT_FOUND, 1000, 1000, windowMs, 1000);
+        safety.onLookedUp(NOT_FOUND, 1000, 1000, 1000);
         assertThat(safety.trySend(1000)).as("after a copy that did nothing").isTrue();
 
         safety.onSent(NO_ANSWER, 6000);
         assertThat(safety.trySend(6000)).isFalse();
-        safety.onLookedUp(NOT_FOUND, 64_000, 64_000, windowMs, 64_000);
+        safety.onLookedUp(NOT_FOUND, 64_000, 64_000, 64_000);
         assertThat(safety.trySend(64_000)).isFalse();
-        safety.onLookedUp(NOT_FOUND, 65_000, 65_000, windowMs, 65_000);
+        safety.onLookedUp(NOT_FOUND, 65_000, 65_000, 65_000);
         assertThat(safety.trySend(65_000)).isTrue();
     }
 
     @Test
     void anOperationWithOtherTermsFailsNoCallThatMayHaveMadeIt() {
-        CallSafety inherited = safety(BOUNDED, Kind.PAYOUT, Origin.EARLIER_LEADER, 0);
-        CallSafety restored = safety(BOUNDED, Kind.PAYOUT, Origin.LOST_CLUSTER, 0);
-        assertThat(inherited.onLookedUp(REFERENCE_TAKEN, 60_000, 60_000, WINDOW_MS, 60_000))
+        CallSafety inherited = safety(BOUNDED, Kind.PAYOUT, Origin.EARLIER_LEADER, WINDOW_MS);
+        CallSafety restored = safety(BOUNDED, Kind.PAYOUT, Origin.LOST_CLUSTER, WINDOW_MS);
+        assertThat(inherited.onLookedUp(REFERENCE_TAKEN, 60_000, 60_000, 60_000))
                 .isNull();
         assertThat(inherited.trySend(60_000)).isFalse();
         assertThat(inherited.doubt()).isEqualTo(Doubt.MISMATCH);
-        assertThat(restored.onLookedUp(REFERENCE_TAKEN, 60_000, 60_000, WINDOW_MS, 60_000))
-                .isEqualTo(Outcome.Result.DECLINED);
+        assertThat(restored.onLookedUp(REFERENCE_TAKEN, 60_000, 60_000, 60_000)).isEqualTo(Outcome.Result.DECLINED);
     }
 }
