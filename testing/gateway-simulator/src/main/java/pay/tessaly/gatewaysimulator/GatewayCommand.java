@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.gatewaysimulator.model.Schedule;
 import pay.tessaly.gatewaysimulator.model.Statement;
 import pay.tessaly.gatewaysimulator.rules.Preset;
+import pay.tessaly.gatewaysimulator.stripe.FakeStripe;
 import pay.tessaly.http.Identity;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -66,6 +67,9 @@ public final class GatewayCommand implements Callable<Integer> {
     @Option(names = "--http1", description = "Speak only HTTP/1.1. Not with --tls.")
     private boolean http1;
 
+    @Option(names = "--stripe", description = "Play Stripe's API in place of the adapter protocol.")
+    private boolean stripe;
+
     @Override
     public Integer call() throws InterruptedException {
         InetSocketAddress address;
@@ -88,7 +92,8 @@ public final class GatewayCommand implements Callable<Integer> {
                     secret("TPAY_WEBHOOK_SECRET"),
                     schedule,
                     Statement.ofAccount(account),
-                    state == null ? null : new StateFile(state));
+                    state == null ? null : new StateFile(state),
+                    stripe ? new FakeStripe(secret("TPAY_WEBHOOK_SECRET")) : null);
         } catch (IllegalArgumentException | UncheckedIOException e) {
             spec.commandLine().getErr().println("tpay gateway: " + e.getMessage());
             return CommandLine.ExitCode.USAGE;

@@ -13,6 +13,7 @@ import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.gatewaysimulator.model.Schedule;
 import pay.tessaly.gatewaysimulator.model.Statement;
+import pay.tessaly.gatewaysimulator.rules.Provider;
 import pay.tessaly.gatewaysimulator.rules.SimulatedGateway;
 import pay.tessaly.http.EventLoops;
 import pay.tessaly.http.Handler;
@@ -29,7 +30,18 @@ public final class GatewayServer implements AutoCloseable {
     private final HttpServer server;
 
     public GatewayServer(InetSocketAddress address, int threads, String key, String webhookSecret, Schedule schedule) {
-        this(address, null, false, threads, key, webhookSecret, schedule, Statement.TRUTH, null);
+        this(address, null, false, threads, key, webhookSecret, schedule, Statement.TRUTH, null, null);
+    }
+
+    /** One that plays a real provider. */
+    public GatewayServer(
+            InetSocketAddress address,
+            int threads,
+            String key,
+            String webhookSecret,
+            Schedule schedule,
+            Provider played) {
+        this(address, null, false, threads, key, webhookSecret, schedule, Statement.TRUTH, null, played);
     }
 
     GatewayServer(
@@ -41,10 +53,17 @@ public final class GatewayServer implements AutoCloseable {
             String webhookSecret,
             Schedule schedule,
             Statement statement,
-            @Nullable StateFile state) {
+            @Nullable StateFile state,
+            @Nullable Provider played) {
         this.state = state;
         WallClock clock = WallClock.start();
-        LongFunction<SimulatedGateway> withSalt = salt -> new SimulatedGateway(key, webhookSecret, salt, STRIPES);
+        LongFunction<SimulatedGateway> withSalt = salt -> {
+            var made = new SimulatedGateway(key, webhookSecret, salt, STRIPES);
+            if (played != null) {
+                made.playAs(played);
+            }
+            return made;
+        };
         // Ids don't follow the seed: several processes, and one that has forgotten, must never issue the same id.
         gateway = state != null && state.exists()
                 ? state.load(withSalt, clock.nowUs())

@@ -14,7 +14,7 @@ import pay.tessaly.gatewaysimulator.rules.SimulatedGateway;
 
 /** Keeps a gateway's operations from an orderly stop to the next start. */
 record StateFile(Path file) {
-    private static final int VERSION = 2;
+    private static final int VERSION = 3;
 
     void save(SimulatedGateway gateway) {
         Path draft = file.resolveSibling(file.getFileName() + ".new");
@@ -41,7 +41,7 @@ record StateFile(Path file) {
                 throw new IOException("it has format version " + version + ", and this build reads up to " + VERSION);
             }
             SimulatedGateway gateway = withSalt.apply(in.readLong());
-            gateway.load(in, version > 1, nowUs);
+            gateway.load(in, version, nowUs);
             return gateway;
         } catch (IOException e) {
             throw new UncheckedIOException("can't read " + file + ": " + e, e);

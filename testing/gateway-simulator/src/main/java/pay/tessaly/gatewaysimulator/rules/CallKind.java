@@ -5,7 +5,7 @@ import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.http.Request;
 
 /** The calls of the protocol. */
-enum CallKind {
+public enum CallKind {
     AUTHORIZATION(OperationType.AUTHORIZATION),
     CAPTURE(OperationType.CAPTURE),
     VOID(OperationType.VOID),

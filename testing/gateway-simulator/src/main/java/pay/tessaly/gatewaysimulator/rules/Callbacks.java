@@ -82,6 +82,10 @@ final class Callbacks {
     }
 
     private Request signed(Event event) {
+        Provider played = worker.gateway().provider;
+        if (played != null) {
+            return played.event(new Backend(worker, this), event.id, event.operation.handle());
+        }
         byte[] body = new OperationJson(book).event(event.operation, event.shown);
         String timestamp = Long.toString(worker.nowUs() / 1_000_000);
         mac.update((event.id + "." + timestamp + ".").getBytes(UTF_8));

@@ -76,8 +76,18 @@ final class ControlApi {
             case "POST /sim/bank-transfers" -> lateFacts.addRow(request, OperationType.BANK_TRANSFER);
             case "POST /sim/unknown-rows" -> lateFacts.addRow(request, OperationType.RESERVE_HOLD);
             case "POST /sim/payout-returns" -> lateFacts.returnPayout(request);
+            case "GET /sim/provider" -> json(provider().settings());
+            case "PUT /sim/provider" -> json(provider().change(body(request, ObjectNode.class)));
             default -> throw Refusal.notFound("there is no such call");
         };
+    }
+
+    private Provider provider() {
+        Provider played = gateway.provider;
+        if (played == null) {
+            throw Refusal.notFound("this gateway plays no provider");
+        }
+        return played;
     }
 
     /** Fields beside a preset override it. */

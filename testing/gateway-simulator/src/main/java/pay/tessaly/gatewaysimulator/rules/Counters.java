@@ -12,7 +12,7 @@ final class Counters {
     static final int NO_ANSWER = 0;
 
     /** In order, for searching. */
-    private static final int[] STATUSES = {NO_ANSWER, 200, 202, 400, 401, 404, 409, 421, 422, 429, 500};
+    private static final int[] STATUSES = {NO_ANSWER, 200, 202, 400, 401, 402, 404, 409, 421, 422, 429, 500};
 
     final LongAdder calls = new LongAdder();
     final LongAdder callbacks = new LongAdder();

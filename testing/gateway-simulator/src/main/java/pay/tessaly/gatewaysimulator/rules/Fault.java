@@ -1,7 +1,7 @@
 package pay.tessaly.gatewaysimulator.rules;
 
 /** What goes wrong with one call. */
-enum Fault {
+public enum Fault {
     NONE,
     DROP_REQUEST,
     DROP_RESPONSE,
@@ -9,7 +9,7 @@ enum Fault {
     ERROR_BEFORE,
     ERROR_AFTER;
 
-    boolean answers500() {
+    public boolean answers500() {
         return this == ERROR_BEFORE || this == ERROR_AFTER;
     }
 }

@@ -3,7 +3,13 @@ package pay.tessaly.gatewaysimulator.rules;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.Arrays;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Turns a handle into an id that looks random, and back, so that ids need no index. The salt keeps the ids of different
@@ -18,7 +24,10 @@ final class OperationIds {
     private static final int LENGTH_MAX = 1000;
 
     private final long salt;
+    private final Map<Integer, String> names = new ConcurrentHashMap<>();
+    private final Map<String, Integer> named = new ConcurrentHashMap<>();
     private volatile int length = LENGTH;
+    private volatile @Nullable String otherPrefix;
 
     OperationIds(long salt) {
         this.salt = salt;
@@ -36,7 +45,30 @@ final class OperationIds {
         length = chars;
     }
 
+    /** From now on ids have this prefix, unless they are given a {@link #name}. */
+    void rename(String prefix) {
+        otherPrefix = prefix;
+    }
+
+    void name(int handle, String id) {
+        names.put(handle, id);
+        named.put(id, handle);
+    }
+
     String id(int handle) {
+        String prefix = otherPrefix;
+        if (prefix == null) {
+            return ownId(handle);
+        }
+        String name = names.get(handle);
+        return name == null ? prefix + digits(handle) : name;
+    }
+
+    String digits(int handle) {
+        return ownId(handle).substring(PREFIX.length());
+    }
+
+    private String ownId(int handle) {
         long number = HashCommon.mix(salt ^ Integer.toUnsignedLong(handle));
         long check = HashCommon.murmurHash3(number);
         byte[] id = Arrays.copyOf(PREFIX.getBytes(US_ASCII), length);
@@ -48,6 +80,16 @@ final class OperationIds {
 
     /** Returns 0 unless the id is one of this gateway's. */
     int handle(String id) {
+        String prefix = otherPrefix;
+        if (prefix == null) {
+            return ownHandle(id);
+        }
+        return id.startsWith(prefix) && !named.containsKey(id)
+                ? ownHandle(PREFIX + id.substring(prefix.length()))
+                : named.getOrDefault(id, 0);
+    }
+
+    private int ownHandle(String id) {
         if (id.length() != length) {
             return 0;
         }
@@ -56,7 +98,21 @@ final class OperationIds {
             number = number * BASE + DIGITS.indexOf(id.charAt(i));
         }
         int handle = (int) (HashCommon.invMix(number) ^ salt);
-        return id(handle).equals(id) ? handle : 0;
+        return ownId(handle).equals(id) ? handle : 0;
+    }
+
+    void saveNames(DataOutput out) throws IOException {
+        out.writeInt(names.size());
+        for (var name : names.entrySet()) {
+            out.writeInt(name.getKey());
+            out.writeUTF(name.getValue());
+        }
+    }
+
+    void loadNames(DataInput in) throws IOException {
+        for (int left = in.readInt(); left > 0; left--) {
+            name(in.readInt(), in.readUTF());
+        }
     }
 
     private static void writeDigits(byte[] id, int from, int to, long value) {

@@ -35,7 +35,19 @@ final class SettlementFeed {
     /** Rows before this have been read or hold a break. */
     private long fixedRows;
 
-    private record Row(long seq, int handle, FeedBreak.@Nullable Kind misprint) {}
+    /** @param handle negated for a failure's row */
+    record Row(long seq, int handle, FeedBreak.@Nullable Kind misprint) {
+        String currencyOf(Operation operation) {
+            if (misprint != FeedBreak.Kind.WRONG_CURRENCY) {
+                return operation.currency();
+            }
+            return operation.currency().equals("EUR") ? "USD" : "EUR";
+        }
+
+        long amountOf(Operation operation) {
+            return operation.amount() + (misprint == FeedBreak.Kind.WRONG_AMOUNT ? 1 : 0);
+        }
+    }
 
     SettlementFeed(OperationLog log, OperationIds ids) {
         this.log = log;
@@ -96,16 +108,12 @@ final class SettlementFeed {
         var csv = new StringBuilder(HEADER);
         for (Row row : read(afterSeq, limit)) {
             Operation operation = log.get(Math.abs(row.handle));
-            String currency = operation.currency();
-            if (row.misprint == FeedBreak.Kind.WRONG_CURRENCY) {
-                currency = currency.equals("EUR") ? "USD" : "EUR";
-            }
             csv.append(row.seq).append(',').append(ids.id(operation.handle()));
             csv.append(',').append(operation.type().label()).append(row.handle < 0 ? "_failure" : "");
             csv.append(',').append(quoted(operation.labels().reference()));
             csv.append(',').append(operation.parent() == 0 ? "" : ids.id(operation.parent()));
-            csv.append(',').append(currency);
-            csv.append(',').append(operation.amount() + (row.misprint == FeedBreak.Kind.WRONG_AMOUNT ? 1 : 0));
+            csv.append(',').append(row.currencyOf(operation));
+            csv.append(',').append(row.amountOf(operation));
             csv.append(',')
                     .append(Instant.ofEpochMilli(operation.createdUs() / 1000))
                     .append('\n');
@@ -113,7 +121,7 @@ final class SettlementFeed {
         return csv.toString().getBytes(UTF_8);
     }
 
-    private synchronized List<Row> read(long afterSeq, int limit) {
+    synchronized List<Row> read(long afterSeq, int limit) {
         List<Row> rows = new ArrayList<>();
         for (long row = afterSeq; row < size && rows.size() < limit; row++) {
             rows.add(new Row(row + 1, handleAt(row), misprints.get(row)));

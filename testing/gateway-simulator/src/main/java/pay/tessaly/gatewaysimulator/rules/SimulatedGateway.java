@@ -10,6 +10,7 @@ import java.util.Base64;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import javax.crypto.spec.SecretKeySpec;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.gatewaysimulator.model.Breaches;
 import pay.tessaly.gatewaysimulator.model.DumpPage;
 import pay.tessaly.gatewaysimulator.model.GatewayStats;
@@ -45,6 +46,9 @@ public final class SimulatedGateway {
     final Counters counters = new Counters();
     final Mailboxes mailboxes = new Mailboxes();
 
+    /** Null while it speaks the protocol. */
+    volatile @Nullable Provider provider;
+
     private final long salt;
     private final byte[] authorization;
     private final SecretKeySpec webhookSecret;
@@ -70,17 +74,28 @@ public final class SimulatedGateway {
         this.closedKeys = new TextIndex(stripes);
     }
 
+    /** Makes it speak a real provider's API in place of the protocol. Must come before any {@link #handler}. */
+    public synchronized void playAs(Provider played) {
+        provider = played;
+        book.ids.rename(played.idPrefix());
+    }
+
     /** Serves the payment protocol, the control API and {@code /healthz}, on the thread of these surroundings. */
     public synchronized Handler handler(Surroundings surroundings) {
         var worker = new Worker(this, surroundings, new Dice(conditions.seed(), workers++));
         var callbacks = new Callbacks(worker, webhookSecret);
-        var payments = new PaymentApi(worker, callbacks);
+        Dialect spoken = provider == null
+                ? new OwnProtocol(worker, callbacks)
+                : provider.dialect(new Backend(worker, callbacks));
+        var payments = new PaymentApi(worker, spoken);
         var control = new ControlApi(worker, callbacks);
         var challenges = new Challenges(worker, callbacks);
         return (request, respond) -> {
             worker.dice().follow(conditions.seed());
             if (request.target().startsWith("/sim/")) {
-                respond.accept(control.answer(request));
+                Response answer = control.answer(request);
+                spoken.catchUp();
+                respond.accept(answer);
             } else if (request.target().startsWith(Challenges.PREFIX)) {
                 respond.accept(challenges.answer(request));
             } else if (request.target().equals("/healthz")) {
@@ -185,14 +200,28 @@ public final class SimulatedGateway {
         book.save(out);
         keys.save(out);
         closedKeys.save(out);
+        Provider played = provider;
+        out.writeBoolean(played != null);
+        if (played != null) {
+            book.ids.saveNames(out);
+            played.save(out);
+        }
     }
 
     /** For a new gateway with the salt and stripes of the one that was saved. */
-    public void load(DataInput in, boolean hasClosedKeys, long nowUs) throws IOException {
+    public void load(DataInput in, int version, long nowUs) throws IOException {
         book.load(in, nowUs);
         keys.load(in);
-        if (hasClosedKeys) {
+        if (version > 1) {
             closedKeys.load(in);
+        }
+        Provider played = provider;
+        if ((version > 2 && in.readBoolean()) != (played != null)) {
+            throw new IOException("it was saved by a gateway that spoke another API");
+        }
+        if (played != null) {
+            book.ids.loadNames(in);
+            played.load(in);
         }
     }
 }

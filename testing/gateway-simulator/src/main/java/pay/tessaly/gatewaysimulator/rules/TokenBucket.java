@@ -3,12 +3,12 @@ package pay.tessaly.gatewaysimulator.rules;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** A bucket one second deep, kept as the time up to which its tokens are spent, so that threads share one word. */
-final class TokenBucket {
+public final class TokenBucket {
     private static final long DEPTH_NS = 1_000_000_000;
 
     private final AtomicLong spentUntilNs = new AtomicLong(Long.MIN_VALUE);
 
-    boolean take(long nowUs, double tokensPerS) {
+    public boolean take(long nowUs, double tokensPerS) {
         if (tokensPerS <= 0) {
             return false;
         }

@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.http.Response;
 
 /** A call that has taken effect and is waiting out its latency. */
-interface Work {
+public interface Work {
     Response FAILURE = new Refusal(500, "internal_error", "the gateway failed").response();
 
     /** What the call is about, or empty. */
