@@ -181,6 +181,7 @@ public final class Problem extends RuntimeException {
                         409,
                         "gateway_retired",
                         "the gateway that this needs is retired; an admin must set it to draining first, or to active for a new order");
+            case JUST_UPGRADED -> unavailable("this node has yet to hear of the cluster's upgrade; send it again");
             case READ_AGAIN -> unavailable("other adjustments of tax are still being posted; send it again");
             case SPREAD_OVER_GATEWAYS ->
                 unavailable(

@@ -2,6 +2,7 @@ package pay.tessaly.api.finance;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
@@ -60,7 +61,10 @@ public final class PendingRoutes {
                     exchange.write(
                             Ledgers.of(exchange, seller),
                             Requesters.signUnlessBy(
-                                    checkout.requester().key(), exchange, new LedgerCommand.Release(id, seller)),
+                                    checkout.requester().key(),
+                                    exchange,
+                                    new LedgerCommand.Release(
+                                            id, seller, hasPlainLegs(exchange) ? checkout.createdAtMs() : 0)),
                             answer -> {
                                 if (!answer.flag()) {
                                     // An earlier copy of the command may yet arrive behind the sale.
@@ -89,13 +93,26 @@ public final class PendingRoutes {
 
     private static void read(Exchange exchange) {
         String seller = exchange.id(5, "seller");
-        var query = new LedgerQuery.FundsOf(exchange.id(3, "id"), seller);
+        String id = exchange.id(3, "id");
 
-        Ledgers.ask(
+        LongConsumer ask = placedAtMs -> Ledgers.ask(
                 exchange,
                 Ledgers.of(exchange, seller),
-                query,
+                new LedgerQuery.FundsOf(id, seller, placedAtMs),
                 answer -> showOnceTold(exchange, answer, Problem.unavailable(UNTOLD)));
+        if (hasPlainLegs(exchange)) {
+            exchange.read(
+                    exchange.placement().owner(ShardKinds.CHECKOUT, id),
+                    new Query.Find(id, Query.Until.NOW, 0),
+                    found -> ask.accept(Checkout.read(id, found).createdAtMs()));
+        } else {
+            ask.accept(0);
+        }
+    }
+
+    /** The ledger finds those only by the time at which their checkout was placed. */
+    private static boolean hasPlainLegs(Exchange exchange) {
+        return exchange.placement().featureLevel().atLeast(FeatureLevel.V0_7);
     }
 
     /** The feed has every outcome that a client has been shown, so a release that is still on its way there is taken along first. */

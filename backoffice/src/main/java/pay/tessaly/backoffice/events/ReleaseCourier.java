@@ -9,6 +9,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.route.Answer;
@@ -78,8 +80,13 @@ public final class ReleaseCourier implements Duty {
     private void send(int shard, List<Long> numbers) {
         busyShards.add(shard);
         List<Funds> released = numbers.stream().map(carried::get).toList();
+        // Every release before the first one that is carried has its event.
+        Encodable command = reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_7)
+                ? ReleaseEvents.announce(
+                        released, carried.firstEntry().getValue().lastEntryMs())
+                : ReleaseEvents.announce(released);
         leader.gate()
-                .whenArchived(() -> reactor.router().write(shard, ReleaseEvents.announce(released), answer -> {
+                .whenArchived(() -> reactor.router().write(shard, command, answer -> {
                     busyShards.remove(shard);
                     if (answer instanceof Answer.Ok ok) {
                         List<Boolean> recorded = Reply.valueOf(ok.body()).list(Decoder::flag);

@@ -16,6 +16,11 @@ import pay.tessaly.money.pending.PendingFunds;
  */
 final class TimedReleases {
     private static final long STEP_EVERY_MS = 20;
+
+    /** Once it is a second behind. A step takes about a millisecond, so payments keep most of the event loop. */
+    private static final long HURRIED_STEP_EVERY_MS = 5;
+
+    private static final long HURRY_AT_LAG_MS = 1000;
     private static final int LEGS_A_STEP = 512;
 
     private final Reactor reactor;
@@ -45,7 +50,7 @@ final class TimedReleases {
                 && pace.takeStep();
         if (stepping) {
             leader.propose(new LedgerCommand.ReleaseDue(LEGS_A_STEP));
-            leader.later(STEP_EVERY_MS, this::step);
+            leader.later(lagMs() > HURRY_AT_LAG_MS ? HURRIED_STEP_EVERY_MS : STEP_EVERY_MS, this::step);
         }
     }
 
@@ -56,6 +61,10 @@ final class TimedReleases {
 
     void measure(Readings readings) {
         readings.add(Metric.PENDING_LEGS, pending.count());
-        readings.add(Metric.RELEASE_LAG, Math.max(0, reactor.loop().wallMs() - pending.nextDueMs()));
+        readings.add(Metric.RELEASE_LAG, lagMs());
+    }
+
+    private long lagMs() {
+        return Math.max(0, reactor.loop().wallMs() - pending.nextDueMs());
     }
 }

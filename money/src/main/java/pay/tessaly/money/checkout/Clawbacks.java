@@ -85,7 +85,7 @@ public final class Clawbacks {
         boolean cameInOrder(String checkout, String first, String second);
     }
 
-    private final Orchestrator shard;
+    final Orchestrator shard;
     private final Refundable refundable;
     private final Supplier<Suspense> suspense;
 

@@ -1,12 +1,16 @@
 package pay.tessaly.money.checkout;
 
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.HashRange;
 import pay.tessaly.base.HashSlice;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.LegId;
 import pay.tessaly.money.part.CopiedPositions;
 import pay.tessaly.money.part.Part;
@@ -19,14 +23,37 @@ import pay.tessaly.money.saga.Stored;
 
 /**
  * Records the event of a release on its checkout's shard, so that all of a checkout's events are in one history and have one
- * order. It keeps nothing but those records.
+ * order. A release may be announced many times. Below V0_7 its event's key tells a repeat, and from then on {@link RecentReleases} does.
  */
-public record ReleaseEvents(ShardHistory history, Orchestrator shard) implements Part, Splitting {
+public final class ReleaseEvents implements Part, Splitting {
     private static final char KEY_SIGN = '+';
+
+    private final ShardHistory history;
+    private final Orchestrator shard;
+
+    /** One for each ledger shard, and none below V0_7. */
+    private List<RecentReleases> recent = List.of();
+
+    /** Whether any event may have been recorded below V0_7. It only saves look-ups. */
+    private boolean hasKeys = true;
+
+    public ReleaseEvents(ShardHistory history, Orchestrator shard) {
+        this.history = history;
+        this.shard = shard;
+    }
 
     /** The only command, which may be repeated. The reply says for each release whether it has its event now. */
     public static Encodable announce(List<Funds> released) {
         return PartTag.RELEASES.address(out -> out.list(released, Funds::write));
+    }
+
+    /**
+     * The same for some releases of one ledger shard. Since V0_7.
+     *
+     * @param toldBeforeMs all of that shard's releases before this time have their events
+     */
+    public static Encodable announce(List<Funds> released, long toldBeforeMs) {
+        return PartTag.RELEASES.address(out -> out.list(released, Funds::write).number(toldBeforeMs));
     }
 
     public static List<Funds> read(Decoder command) {
@@ -40,7 +67,11 @@ public record ReleaseEvents(ShardHistory history, Orchestrator shard) implements
 
     @Override
     public Reply apply(Decoder command, long nowMs, Effects effects) {
-        List<Boolean> recorded = read(command).stream().map(this::record).toList();
+        List<Funds> released = read(command);
+        if (command.remaining() > 0 && !recent.isEmpty() && !released.isEmpty()) {
+            recentBeside(released.getFirst()).forgetBefore(command.number());
+        }
+        List<Boolean> recorded = released.stream().map(this::record).toList();
         return Reply.of(out -> out.list(recorded, (each, to) -> to.flag(each)));
     }
 
@@ -48,11 +79,23 @@ public record ReleaseEvents(ShardHistory history, Orchestrator shard) implements
         if (!shard.ownership().owns(released.checkout()) || awaitsSale(released)) {
             return false;
         }
-        String key = released.leg().key(KEY_SIGN);
-        if (history.find(key) == null) {
-            history.append(Stored.RELEASE_EVENT, key, released::writeEvent);
+        LegId leg = released.leg();
+        if (hasKeys && history.find(leg.key(KEY_SIGN)) != null) {
+            return true;
+        }
+        if (recent.isEmpty()) {
+            history.append(Stored.RELEASE_EVENT, leg.key(KEY_SIGN), released::writeEvent);
+        } else if (recentBeside(released).add(released)) {
+            history.append(Stored.RELEASE_EVENT, ShardHistory.NO_KEY, out -> {
+                leg.write(out);
+                released.writeEvent(out);
+            });
         }
         return true;
+    }
+
+    private RecentReleases recentBeside(Funds released) {
+        return recent.get(HashRange.of(Entry.homeOf(released.seller(), released.checkout()), recent.size()));
     }
 
     /** A checkout stays in memory while the ledger has yet to acknowledge an entry of it. */
@@ -69,10 +112,31 @@ public record ReleaseEvents(ShardHistory history, Orchestrator shard) implements
     }
 
     @Override
-    public void write(Encoder out) {}
+    public void upgrade(FeatureLevel level) {
+        if (level.atLeast(FeatureLevel.V0_7) && recent.isEmpty()) {
+            Outbox outbox = shard.outbox();
+            recent = Stream.generate(RecentReleases::new)
+                    .limit(outbox.ledgerShards())
+                    .toList();
+            hasKeys = IntStream.range(0, outbox.ledgerShards()).anyMatch(each -> outbox.made(each) > 0);
+        }
+    }
 
     @Override
-    public void load(Decoder section) {}
+    public void write(Encoder out) {
+        if (!recent.isEmpty()) {
+            out.flag(hasKeys);
+            recent.forEach(each -> each.write(out));
+        }
+    }
+
+    @Override
+    public void load(Decoder section) {
+        if (!recent.isEmpty()) {
+            hasKeys = section.flag();
+            recent.forEach(each -> each.load(section));
+        }
+    }
 
     @Override
     public Splitting splitting() {
@@ -80,14 +144,22 @@ public record ReleaseEvents(ShardHistory history, Orchestrator shard) implements
     }
 
     @Override
-    public void give(HashSlice given, Encoder out) {}
+    public void give(HashSlice given, Encoder out) {
+        write(out);
+    }
 
     @Override
-    public void take(Decoder in, FeatureLevel written, CopiedPositions positions) {}
+    public void take(Decoder in, FeatureLevel written, CopiedPositions positions) {
+        hasKeys = true;
+        if (written.atLeast(FeatureLevel.V0_7)) {
+            load(in);
+        }
+    }
 
     @Override
     public boolean childNeeds(ShardHistory.Item record, HashSlice given) {
         return record.kind() == Stored.RELEASE_EVENT
+                && !record.key().isEmpty()
                 && given.contains(LegId.inKey(record.key()).checkout());
     }
 }

@@ -61,8 +61,8 @@ final class AccountCheck {
         SellerAccounts own = accounts.withRoomFor(entry, change(entry.seller(), entry.currency()));
         boolean isListed = true;
         if (item.kind() == Stored.DEFERRED_SALE) {
-            isListed =
-                    entry.deferral() != null && item.value().fork().number() == own.listDeferredSale(item.position());
+            isListed = entry.deferral() != null && EntryRecord.deferredSaleBefore(item) == own.lastDeferredSale();
+            own.listDeferredSale(item.position());
         }
         if (!isListed || posted.backBytes() != own.backBytesFrom(item.position())) {
             fault(item, "doesn't follow the entries before it");

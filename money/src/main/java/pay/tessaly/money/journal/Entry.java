@@ -25,6 +25,9 @@ public final class Entry implements Encodable {
     /** Stored in place of the kind, for a sale with a {@link Deferral}. It is no kind's number. */
     private static final int DEFERRED_SALE = 120;
 
+    /** Starts the form of an entry that has a {@link #placedAtMs}. It is no kind's number either. */
+    private static final int PLACED = 126;
+
     /** Beside its ids. */
     private static final int USUAL_OTHER_BYTES = 32;
 
@@ -43,6 +46,7 @@ public final class Entry implements Encodable {
     private final Funding funding;
     private final long platformShare;
     private final long disputed;
+    private final long placedAtMs;
 
     /** Any tagged fields come first, so an entry that has none is in the form of the first release. */
     private final byte[] form;
@@ -94,6 +98,7 @@ public final class Entry implements Encodable {
         this.funding = funding;
         this.platformShare = platformShare;
         this.disputed = disputed;
+        placedAtMs = 0;
         Encoder out = new Encoder(
                 USUAL_OTHER_BYTES + seller.length() + checkout.length() + transfer.length() + operation.length());
         if (hasFields()) {
@@ -120,6 +125,7 @@ public final class Entry implements Encodable {
     }
 
     private Entry(Decoder in) {
+        placedAtMs = in.skipIf(PLACED) ? in.number() : 0;
         Text all = in.unread();
         TaggedFields fields = TaggedFields.readIfAny(in, DISPUTED);
         int number = in.count();
@@ -139,6 +145,25 @@ public final class Entry implements Encodable {
         disputed = fields.number(DISPUTED);
         size = all.length() - in.remaining();
         form = Arrays.copyOfRange(all.bytes(), all.from(), all.from() + size);
+    }
+
+    private Entry(Entry same, long placedAtMs) {
+        this.placedAtMs = placedAtMs;
+        kind = same.kind;
+        currency = same.currency;
+        split = same.split;
+        note = same.note;
+        origin = same.origin;
+        funding = same.funding;
+        platformShare = same.platformShare;
+        disputed = same.disputed;
+        form = same.form;
+        size = same.size;
+        sellerAt = same.sellerAt;
+        currencyAt = same.currencyAt;
+        splitAt = same.splitAt;
+        checkoutAt = same.checkoutAt;
+        transferAt = same.transferAt;
     }
 
     public Entry(
@@ -238,7 +263,40 @@ public final class Entry implements Encodable {
         return amount == disputed ? this : copy(checkoutText(), sellerText(), origin, funding, platformShare, amount);
     }
 
-    private Text sellerText() {
+    /**
+     * When the checkout of a deferred leg was placed, or 0. The ledger finds the leg's sale by it. It only travels with the entry:
+     * no copy has it, and no journal stores it. Since V0_7.
+     */
+    public long placedAtMs() {
+        return placedAtMs;
+    }
+
+    public Entry placedAt(long timeMs) {
+        return timeMs == placedAtMs ? this : new Entry(this, timeMs);
+    }
+
+    /** The same as {@link LegId#hash}. */
+    public long legHash() {
+        return LegId.hash(checkoutText(), sellerText());
+    }
+
+    /** The entry that moves an amount of this sale to the pending account. */
+    public Entry deferring(long amount) {
+        return new Entry(
+                EntryKind.FUNDS_DEFERRED,
+                sellerText(),
+                formFrom(currencyAt).slice(),
+                Split.whole(amount),
+                checkoutText(),
+                Text.EMPTY,
+                Text.EMPTY,
+                null,
+                Origin.UNKNOWN,
+                Funding.NONE,
+                0);
+    }
+
+    Text sellerText() {
         return formFrom(sellerAt).slice();
     }
 
@@ -395,6 +453,9 @@ public final class Entry implements Encodable {
 
     /** The level that a shard needs to read it. */
     public FeatureLevel since() {
+        if (placedAtMs != 0) {
+            return FeatureLevel.V0_7;
+        }
         if (disputed != 0) {
             return FeatureLevel.V0_6;
         }
@@ -410,11 +471,19 @@ public final class Entry implements Encodable {
 
     /** Its binary form. */
     public Text form() {
-        return new Text(form, 0, size);
+        if (placedAtMs == 0) {
+            return new Text(form, 0, size);
+        }
+        Encoder out = new Encoder(size + Long.BYTES);
+        write(out);
+        return new Text(out.array(), 0, out.size());
     }
 
     @Override
     public void write(Encoder out) {
+        if (placedAtMs != 0) {
+            out.number(PLACED).number(placedAtMs);
+        }
         out.raw(form, 0, size);
     }
 

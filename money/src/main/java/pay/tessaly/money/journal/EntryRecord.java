@@ -20,6 +20,8 @@ import pay.tessaly.money.saga.Stored;
  * RELEASE         time | bytes back | currency | amount | the funds' own fields
  * </pre>
  *
+ * <p>From V0_7 a deferred sale or a release may have no key. Its value then starts with its {@link LegId}.
+ *
  * @param key that of a {@link LegId}, or none
  * @param tail what follows the entry
  */
@@ -30,6 +32,8 @@ public record EntryRecord(int kind, String key, Encodable tail) {
 
     /** For the {@link EntryKind#FUNDS_DEFERRED} that is the next entry after a {@link #deferredSale}. */
     public static final EntryRecord DEFERRAL = new EntryRecord(Stored.DEFERRAL, ShardHistory.NO_KEY, NO_TAIL);
+
+    public static final EntryRecord PLAIN_SALE = deferredSale(ShardHistory.NO_KEY);
 
     public static EntryRecord deferredSale(String key) {
         return new EntryRecord(Stored.DEFERRED_SALE, key, NO_TAIL);
@@ -59,6 +63,9 @@ public record EntryRecord(int kind, String key, Encodable tail) {
 
     void write(PostedEntry posted, long backToDeferredSale, Encoder out) {
         Entry entry = posted.entry();
+        if (key.isEmpty() && (kind == Stored.DEFERRED_SALE || kind == Stored.RELEASE)) {
+            LegId.write(entry.checkoutText(), entry.sellerText(), out);
+        }
         switch (kind) {
             case Stored.ENTRY_OF_UUID ->
                 entry.writeWithoutIds(true, out.number(posted.postedAtMs()).number(posted.backBytes()));
@@ -82,7 +89,9 @@ public record EntryRecord(int kind, String key, Encodable tail) {
 
     /** The position of the same accounts' deferred sale before this one, or 0. It leaves the record's value unread. */
     public static long deferredSaleBefore(ShardHistory.Item sale) {
-        long backBytes = sale.value().fork().number();
+        Decoder in = sale.value().fork();
+        LegId.of(sale.key(), in);
+        long backBytes = in.number();
         return backBytes == 0 ? 0 : sale.position() - backBytes;
     }
 
@@ -120,22 +129,22 @@ public record EntryRecord(int kind, String key, Encodable tail) {
                         posted.entry().seller());
             }
             case Stored.DEFERRED_SALE -> {
-                LegId leg = LegId.inKey(item.key());
-                yield readWithoutIds(item).of(leg.checkout(), leg.seller());
+                LegId leg = LegId.of(item.key(), in);
+                yield readWithoutIds(in).of(leg.checkout(), leg.seller());
             }
-            case Stored.RELEASE ->
-                new PostedEntry(
-                        in.number(),
-                        in.number(),
-                        move(EntryKind.FUNDS_RELEASED, LegId.inKey(item.key()), in.text(), in.number()));
+            case Stored.RELEASE -> {
+                LegId leg = LegId.of(item.key(), in);
+                yield new PostedEntry(
+                        in.number(), in.number(), move(EntryKind.FUNDS_RELEASED, leg, in.text(), in.number()));
+            }
             default -> throw MalformedException.unknown("entry's record", item.kind());
         };
     }
 
-    /** A deferred sale, without the checkout and the seller that its key names. */
-    public static PostedEntry readWithoutIds(ShardHistory.Item sale) {
-        sale.value().number();
-        return PostedEntry.read(sale.value());
+    /** What follows a deferred sale's {@link LegId}. The entry lacks the checkout and the seller. */
+    public static PostedEntry readWithoutIds(Decoder sale) {
+        sale.number();
+        return PostedEntry.read(sale);
     }
 
     /** An entry that moves a leg's funds to or from the pending account. */

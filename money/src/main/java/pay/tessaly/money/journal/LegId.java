@@ -5,11 +5,18 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.ByteHash;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Text;
 import pay.tessaly.money.saga.Saga;
 
-/** Names one leg, in a key from which its record takes both ids. Most checkouts' ids are UUIDs, and those take 19 bytes in place of 37. */
-public record LegId(String checkout, String seller) {
+/**
+ * Names one leg in its record: in the key if that has one, and otherwise at the start of the value. Most checkouts' ids are UUIDs,
+ * and those take 19 or 17 bytes in place of 37.
+ */
+public record LegId(String checkout, String seller) implements Encodable {
     private static final int UUID_CHARS = 36;
     private static final long DASHES = 1 << 8 | 1 << 13 | 1 << 18 | 1 << 23;
 
@@ -43,6 +50,40 @@ public record LegId(String checkout, String seller) {
             start[HALVES_AT + CHARS_A_HALF + i] = (byte) ((low >>> (BITS * i)) & Byte.MAX_VALUE);
         }
         return new String(start, ISO_8859_1).concat(seller);
+    }
+
+    @Override
+    public void write(Encoder out) {
+        write(Text.of(checkout), Text.of(seller), out);
+    }
+
+    /** A UUID follows an empty text, which no id is. */
+    static void write(Text checkout, Text seller, Encoder out) {
+        UUID uuid = uuidOf(checkout);
+        if (uuid == null) {
+            checkout.write(out);
+        } else {
+            out.number(0).fixed64(uuid.getMostSignificantBits()).fixed64(uuid.getLeastSignificantBits());
+        }
+        seller.write(out);
+    }
+
+    public static LegId read(Decoder in) {
+        return new LegId(in.skipIf(0) ? new UUID(in.fixed64(), in.fixed64()).toString() : in.text(), in.text());
+    }
+
+    /** The leg that a record names. It leaves the value at what follows the name. */
+    public static LegId of(String key, Decoder value) {
+        return key.isEmpty() ? read(value) : inKey(key);
+    }
+
+    /** It is stored, so it never changes. */
+    public long hash() {
+        return hash(Text.of(checkout), Text.of(seller));
+    }
+
+    static long hash(Text checkout, Text seller) {
+        return ByteHash.of(checkout, ByteHash.of(seller, 0));
     }
 
     public static LegId inKey(String key) {

@@ -20,6 +20,7 @@ import pay.tessaly.money.journal.Draw;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Journal;
+import pay.tessaly.money.journal.LegId;
 import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.part.Part;
 import pay.tessaly.money.part.PartTag;
@@ -116,8 +117,8 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
                 journal.closeBefore(Math.min(beforeMs, nowMs));
                 yield Verdict.OK;
             }
-            case LedgerCommand.Release(String checkout, String seller) ->
-                pending.release(checkout, seller, nowMs, effects);
+            case LedgerCommand.Release(String checkout, String seller, long placedAtMs) ->
+                pending.release(new LegId(checkout, seller), placedAtMs, nowMs, effects);
             case LedgerCommand.IndexOldPayouts() -> {
                 oldPayouts().step();
                 yield Verdict.OK;
@@ -147,7 +148,7 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
         for (Entry entry : post.entries()) {
             number++;
             if (number == mark + 1) {
-                pending.post(journal.gatewayFunds().named(entry), nowMs);
+                pending.post(journal.gatewayFunds().named(entry.placedAt(0)), entry.placedAtMs(), nowMs);
                 mark = number;
             }
         }

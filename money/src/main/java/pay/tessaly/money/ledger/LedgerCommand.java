@@ -30,6 +30,7 @@ public sealed interface LedgerCommand extends Command {
     int OF_FINANCE = 20;
     int RELEASE = 30;
     int RELEASE_DUE = 31;
+    int RELEASE_PLACED = 32;
     int INDEX_OLD_PAYOUTS = 39;
 
     record Settle(Outcome outcome) implements LedgerCommand {
@@ -175,16 +176,25 @@ public sealed interface LedgerCommand extends Command {
         }
     }
 
-    /** Makes a deferred leg's funds payable now. */
-    record Release(String checkout, String seller) implements LedgerCommand {
+    /**
+     * Makes a deferred leg's funds payable now.
+     *
+     * @param placedAtMs see {@link Entry#placedAtMs}
+     */
+    record Release(String checkout, String seller, long placedAtMs) implements LedgerCommand {
         @Override
         public FeatureLevel since() {
-            return FeatureLevel.V0_3;
+            return placedAtMs == 0 ? FeatureLevel.V0_3 : FeatureLevel.V0_7;
         }
 
         @Override
         public void write(Encoder out) {
-            out.number(RELEASE).text(checkout).text(seller);
+            out.number(placedAtMs == 0 ? RELEASE : RELEASE_PLACED)
+                    .text(checkout)
+                    .text(seller);
+            if (placedAtMs != 0) {
+                out.number(placedAtMs);
+            }
         }
     }
 
@@ -263,7 +273,8 @@ public sealed interface LedgerCommand extends Command {
             case TRY_PAY_OUT -> new TryPayOut(PayOut.read(in));
             case WITH_BANK -> new WithBank(OperationRef.read(in));
             case CLOSE -> new Close(in.number());
-            case RELEASE -> new Release(in.text(), in.text());
+            case RELEASE -> new Release(in.text(), in.text(), 0);
+            case RELEASE_PLACED -> new Release(in.text(), in.text(), in.number());
             case INDEX_OLD_PAYOUTS -> new IndexOldPayouts();
             case RELEASE_DUE -> new ReleaseDue(in.count());
             default -> throw MalformedException.unknown("ledger command", tag);

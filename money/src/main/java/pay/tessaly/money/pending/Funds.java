@@ -79,32 +79,34 @@ public record Funds(
                 0);
     }
 
-    /** Reads any record that has a leg's funds, on either kind of shard. */
+    /** Reads any record that has a leg's funds, on either kind of shard, and leaves its value unread. */
     public static Funds in(ShardHistory.Item item) {
+        Decoder in = item.value().fork();
         return switch (item.kind()) {
-            case Stored.DEFERRED_SALE -> of(LegId.inKey(item.key()), EntryRecord.readWithoutIds(item));
+            case Stored.DEFERRED_SALE -> of(LegId.of(item.key(), in), EntryRecord.readWithoutIds(in));
             case Stored.RELEASE -> {
-                PostedEntry posted = EntryRecord.read(item);
-                Entry entry = posted.entry();
-                yield readRelease(
-                        new LegId(entry.checkout(), entry.seller()),
-                        entry.currency(),
-                        entry.split().amount(),
-                        posted.postedAtMs(),
-                        item.value());
+                LegId leg = LegId.of(item.key(), in);
+                long postedAtMs = in.number();
+                in.number();
+                yield readRelease(leg, in.text(), in.number(), postedAtMs, in);
             }
-            case Stored.RELEASE_EVENT -> readEvent(item.key(), item.value());
-            default -> read(item.value());
+            case Stored.RELEASE_EVENT -> readEvent(item.key(), in);
+            default -> read(in);
         };
     }
 
-    /** The value of a {@link Stored#RELEASE_EVENT}, whose key names the leg. */
+    /** The value of a {@link Stored#RELEASE_EVENT}, after the name of its leg. */
     public void writeEvent(Encoder out) {
         writeRelease(out.text(currency).number(earned).number(releasedAtMs));
     }
 
     public static Funds readEvent(String key, Decoder in) {
-        return readRelease(LegId.inKey(key), in.text(), in.number(), in.number(), in);
+        return readRelease(LegId.of(key, in), in.text(), in.number(), in.number(), in);
+    }
+
+    /** The time of the leg's last entry before its release's record. A journal's times never go back, so no later release is earlier. */
+    public long lastEntryMs() {
+        return amount() > 0 ? releasedAtMs : createdAtMs;
     }
 
     /** What a release's entry doesn't say. Its times count back from the entry's, since most releases come at their time. */

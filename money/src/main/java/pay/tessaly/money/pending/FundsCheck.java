@@ -1,16 +1,12 @@
 package pay.tessaly.money.pending;
 
-import static java.util.Objects.requireNonNull;
-
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.HashRange;
+import pay.tessaly.base.ByteHash;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.base.Text;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryRecord;
@@ -24,11 +20,15 @@ import pay.tessaly.money.saga.Stored;
  */
 public final class FundsCheck {
     private static final int MAX_FAULTS = 10;
-    private static final int BYTES_PER_LEG = 300;
 
     private record Leg(String checkout, String seller, String currency) {
         static Leg of(Funds funds) {
             return new Leg(funds.checkout(), funds.seller(), funds.currency());
+        }
+
+        LegAmounts.Key key() {
+            Text name = Text.of(checkout + '#' + seller + '#' + currency);
+            return new LegAmounts.Key(ByteHash.of(name, 1), ByteHash.of(name, 1L << Integer.SIZE));
         }
 
         @Override
@@ -37,40 +37,30 @@ public final class FundsCheck {
         }
     }
 
-    /** One of so many equal parts of the legs. */
-    private record Part(int index, int of) {
-        boolean has(Leg leg) {
-            return of == 1 || HashRange.of("funds:" + leg.checkout + '#' + leg.seller, of) == index;
-        }
-    }
-
-    private final long maxLegs;
-    private final Map<Leg, Long> inAccount = new HashMap<>();
-    private final ArrayDeque<Part> left = new ArrayDeque<>();
+    private final LegAmounts inAccount;
     private final List<String> faults = new ArrayList<>();
-    private @Nullable Part part = new Part(0, 1);
     private final EntryScan entries = new EntryScan();
     private @Nullable Leg recordDue;
     private @Nullable Funds sold;
+    private boolean isOver;
 
-    /** @param maxBytes about how much memory it may take */
+    /** @param maxBytes about how much memory it may take. A pending leg takes 16 to 32 bytes */
     public FundsCheck(long maxBytes) {
-        maxLegs = Math.max(2, maxBytes / BYTES_PER_LEG);
+        inAccount = new LegAmounts(maxBytes);
     }
 
     /** Takes each record of the history in order, and leaves its value unread. */
     public void add(ShardHistory.Item item) {
-        Part present = part;
-        if (present == null) {
+        if (isOver) {
             return;
         }
         try {
             if (EntryRecord.isEntry(item)) {
-                addEntry(entries.read(item).entry(), present);
+                addEntry(entries.read(item).entry());
             }
             switch (item.kind()) {
                 case Stored.DEFERRED_SALE -> {
-                    sold = Funds.in(item.fork());
+                    sold = Funds.in(item);
                     expectRecordOf(sold.amount() == 0 ? null : Leg.of(sold));
                 }
                 case Stored.DEFERRAL -> {
@@ -82,7 +72,7 @@ public final class FundsCheck {
                     }
                 }
                 case Stored.PENDING_FUNDS, Stored.RELEASED_FUNDS, Stored.RELEASE, Stored.BARE_RELEASE ->
-                    compare(Funds.in(item.fork()));
+                    compare(Funds.in(item));
                 default -> {}
             }
         } catch (MalformedException | IllegalStateException unreadable) {
@@ -92,22 +82,14 @@ public final class FundsCheck {
         }
     }
 
-    private void addEntry(Entry entry, Part present) {
+    private void addEntry(Entry entry) {
         long change = entry.changeOf(Account.PENDING);
         if (change == 0) {
             return;
         }
         Leg leg = new Leg(entry.checkout(), entry.seller(), entry.currency());
         expectRecordOf(leg);
-        if (present.has(leg)) {
-            inAccount.merge(leg, change, (before, more) -> before + more == 0 ? null : before + more);
-        }
-        if (inAccount.size() > maxLegs) {
-            Part half = new Part(2 * present.index, 2 * present.of);
-            left.add(new Part(half.index + 1, half.of));
-            inAccount.keySet().removeIf(each -> !half.has(each));
-            part = half;
-        }
+        inAccount.add(leg.key(), change);
     }
 
     private void compare(Funds funds) {
@@ -116,8 +98,8 @@ public final class FundsCheck {
             recordDue = null;
         }
         long recorded = funds.isPending() ? funds.amount() : 0;
-        long posted = inAccount.getOrDefault(leg, 0L);
-        if (requireNonNull(part).has(leg) && recorded != posted) {
+        long posted = recorded + inAccount.excessOver(leg.key(), recorded);
+        if (recorded != posted) {
             fault(leg + " are " + recorded + ", but the pending account has " + posted + " for them");
         }
     }
@@ -132,9 +114,8 @@ public final class FundsCheck {
     /** Follows the last record. Returns whether the history must be added once more. */
     public boolean startNextPass() {
         expectRecordOf(null);
-        inAccount.clear();
-        part = left.poll();
-        return part != null;
+        isOver = !inAccount.startNextPass();
+        return !isOver;
     }
 
     private void fault(String what) {

@@ -1,10 +1,7 @@
 package pay.tessaly.money.pending;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -18,9 +15,7 @@ import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.LegId;
 import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.journal.Trail;
-import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Stored;
-import pay.tessaly.money.saga.Verdict;
 
 /**
  * Where one ledger shard keeps its deferred legs' {@link Funds}.
@@ -29,24 +24,25 @@ import pay.tessaly.money.saga.Verdict;
  * release has a second key, which overrules the first. Any other change is written whole under that second key. So the
  * look-up that each release needs usually misses, and reads nothing.
  *
- * <p>Below that level each change is written whole under {@link Funds#nameOf}, and a trail lists a seller's legs.
+ * <p>From V0_7 the usual leg has neither key: see {@link PlainLegs}.
+ *
+ * <p>Below V0_5 each change is written whole under {@link Funds#nameOf}, and a trail lists a seller's legs.
  */
 final class FundsRecords implements Encodable {
     private static final char AS_SOLD = '<';
     private static final char AS_CHANGED = '>';
 
-    /** For one page of a list, which is read on the shard's reactor in one go. */
-    private static final int MAX_LEGS_READ = 1000;
-
     private final ShardHistory history;
     private final Journal journal;
     private final UntoldReleases untold;
+    private final PlainLegs plain;
     private boolean usesEntries;
 
     /** Whether legs may have been sold below V0_5. It only saves look-ups. */
     private boolean hasNamedLegs = true;
 
-    FundsRecords(ShardHistory history, Journal journal, UntoldReleases untold) {
+    FundsRecords(ShardHistory history, Journal journal, UntoldReleases untold, PlainLegs plain) {
+        this.plain = plain;
         this.history = history;
         this.journal = journal;
         this.untold = untold;
@@ -57,15 +53,19 @@ final class FundsRecords implements Encodable {
         usesEntries = true;
     }
 
+    boolean usesEntries() {
+        return usesEntries;
+    }
+
     /** The time that a change gets, which is that of its entry. */
     long timeOf(long nowMs) {
         return usesEntries ? Math.max(nowMs, journal.closedBeforeMs()) : nowMs;
     }
 
     /** Posts the leg's first sale, and returns its position. If it has had one, this posts nothing and returns 0. */
-    long postIfFirst(Entry sale, long nowMs) {
+    long postIfFirst(Entry sale, long placedAtMs, long nowMs) {
         LegId leg = new LegId(sale.checkout(), sale.seller());
-        if (findNamed(leg) != null) {
+        if ((placedAtMs == 0 ? findNamed(leg) : find(leg, placedAtMs)) != null) {
             return 0;
         }
         if (!usesEntries) {
@@ -105,6 +105,14 @@ final class FundsRecords implements Encodable {
         }
     }
 
+    /** The same for funds that {@link PlainLegs} has just given as due, and that haven't changed. */
+    void releasePlain(Funds released, long nowMs) {
+        untold.add(journal.post(
+                released.move(EntryKind.FUNDS_RELEASED, released.amount()),
+                EntryRecord.release(ShardHistory.NO_KEY, released::writeRelease),
+                nowMs));
+    }
+
     void postUnlessEmpty(Entry move, long nowMs) {
         if (move.split().amount() > 0) {
             journal.post(move, nowMs);
@@ -129,8 +137,31 @@ final class FundsRecords implements Encodable {
         return position;
     }
 
-    /** The leg's latest record. */
-    ShardHistory.@Nullable Item find(LegId leg) {
+    /**
+     * The leg's latest record, except that a plain leg's sale also stands for its timed release.
+     *
+     * @param placedAtMs its checkout's, or 0 to find only what has a key
+     */
+    ShardHistory.@Nullable Item find(LegId leg, long placedAtMs) {
+        ShardHistory.Item item = findByKey(leg);
+        return item != null || placedAtMs == 0 ? item : plain.findSale(leg, placedAtMs);
+    }
+
+    /** Whether what {@link #find} gave is such a sale, and out of date. */
+    boolean isPast(ShardHistory.Item found) {
+        return PlainLegs.isPlainSale(found) && plain.isPastItsTime(found, Funds.in(found));
+    }
+
+    /**
+     * The latest record, from what {@link #find} gave.
+     *
+     * @param since a position, before which a release needn't be found
+     */
+    ShardHistory.@Nullable Item orItsRelease(ShardHistory.Item found, long since) {
+        return isPast(found) ? plain.releaseOf(found, Funds.in(found), since) : found;
+    }
+
+    ShardHistory.@Nullable Item findByKey(LegId leg) {
         ShardHistory.Item item = usesEntries ? history.find(leg.key(AS_CHANGED)) : null;
         if (item == null && usesEntries) {
             item = history.find(leg.key(AS_SOLD));
@@ -142,19 +173,28 @@ final class FundsRecords implements Encodable {
         return hasNamedLegs ? history.find(Funds.nameOf(leg.checkout(), leg.seller())) : null;
     }
 
-    /** What has become of the funds in a leg's first record. */
+    /** What has become of the funds in a leg's first record, if that has a key or the leg has changed. */
     Funds latest(ShardHistory.Item first) {
-        Funds sold = Funds.in(first);
-        ShardHistory.Item later = first.kind() == Stored.DEFERRED_SALE
-                ? history.find(AS_CHANGED + first.key().substring(1))
-                : find(sold.leg());
+        return latest(Funds.in(first), first.kind() == Stored.DEFERRED_SALE);
+    }
+
+    Funds latest(Funds sold, boolean isInSale) {
+        ShardHistory.Item later = isInSale ? history.find(sold.leg().key(AS_CHANGED)) : findByKey(sold.leg());
         return later == null ? sold : Funds.in(later);
     }
 
-    /** The leg's entries that {@link Journal#besideSales} doesn't list, other than its sale. */
-    List<PlacedEntry> movesOf(LegId leg) {
+    /** What has become of the funds of any deferred sale, or null if its time has released them. */
+    @Nullable
+    Funds latestUnlessPast(ShardHistory.Item sale, Funds asSold) {
+        return PlainLegs.isPlainSale(sale) && plain.isPastItsTime(sale, asSold) ? null : latest(asSold, true);
+    }
+
+    /** The entries of a sale's leg that {@link Journal#besideSales} doesn't list, other than the sale. */
+    List<PlacedEntry> movesOf(PlacedEntry sold) {
         List<PlacedEntry> moves = new ArrayList<>();
-        ShardHistory.Item sale = history.find(leg.key(AS_SOLD));
+        LegId leg = new LegId(sold.entry().checkout(), sold.entry().seller());
+        ShardHistory.Item own = history.read(sold.position());
+        ShardHistory.Item sale = PlainLegs.isPlainSale(own) ? own : history.find(leg.key(AS_SOLD));
         if (sale != null) {
             history.scan(sale.next(), next -> {
                 if (next.kind() == Stored.DEFERRAL) {
@@ -164,53 +204,14 @@ final class FundsRecords implements Encodable {
             });
         }
         ShardHistory.Item changed = history.find(leg.key(AS_CHANGED));
-        if (changed != null && changed.kind() == Stored.RELEASE) {
-            moves.add(PlacedEntry.at(history, changed.position()));
+        ShardHistory.Item last = changed != null ? changed : orItsRelease(own, 0);
+        if (last != null && last.kind() == Stored.RELEASE) {
+            moves.add(PlacedEntry.at(history, last.position()));
         }
         return moves;
     }
 
-    /**
-     * A page of the seller's legs that have something pending, newest first. Each currency's deferred sales form a list, and the legs from
-     * below V0_5 another, so a place among them is a position in each.
-     *
-     * @param from it may come from a client
-     */
-    Reply pageOf(String seller, Positions from, int limit) {
-        Trail named = namedLegsOf(seller);
-        TreeSet<Long> heads = new TreeSet<>(from.all());
-        if (heads.isEmpty()) {
-            heads.add(named.newest());
-            journal.balances().of(seller).forEach(accounts -> heads.add(accounts.lastDeferredSale()));
-            heads.remove(Trail.NONE);
-        } else if (!heads.stream()
-                .allMatch(position -> Trail.startsRecord(history, position) && lists(history.read(position), seller))) {
-            return Verdict.BAD_CURSOR;
-        }
-        List<Funds> page = new ArrayList<>();
-        for (int left = MAX_LEGS_READ; left > 0 && !heads.isEmpty() && page.size() < limit; left--) {
-            ShardHistory.Item item = history.read(heads.removeLast());
-            boolean isSale = item.kind() == Stored.DEFERRED_SALE;
-            heads.add(
-                    isSale ? EntryRecord.deferredSaleBefore(item) : item.value().number());
-            heads.remove(Trail.NONE);
-            Funds funds = isSale
-                    ? latest(item)
-                    : Funds.in(requireNonNull(find(new LegId(item.value().text(), seller))));
-            if (funds.isPending() && funds.amount() > 0) {
-                page.add(funds);
-            }
-        }
-        return Reply.of(out -> new Positions(List.copyOf(heads)).write(out.list(page, Funds::write)));
-    }
-
-    private boolean lists(ShardHistory.Item item, String seller) {
-        return item.kind() == Stored.DEFERRED_SALE
-                ? LegId.inKey(item.key()).seller().equals(seller)
-                : item.key().equals(namedLegsOf(seller).key());
-    }
-
-    private Trail namedLegsOf(String seller) {
+    Trail namedLegsOf(String seller) {
         return Trail.named(history, "f:" + seller);
     }
 

@@ -16,10 +16,12 @@ import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.LegId;
 import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.journal.PostedEntry;
+import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.DeadlineIndex;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Verdict;
 
 /**
  * Keeps the proceeds of one ledger shard's deferred legs out of their sellers' payable balances.
@@ -38,14 +40,19 @@ public final class PendingFunds implements Encodable {
     private final DeadlineIndex deadlines;
     private final UntoldReleases untold;
     private final FundsRecords records;
+    private final PlainLegs plain;
     private long count;
+
+    /** Null below V0_7, where no leg is plain either. */
+    private @Nullable Cohorts cohorts;
 
     public PendingFunds(ShardHistory history, Journal journal) {
         this.history = history;
         this.journal = journal;
         deadlines = new DeadlineIndex(history);
         untold = new UntoldReleases(history);
-        records = new FundsRecords(history, journal, untold);
+        plain = new PlainLegs(history, journal);
+        records = new FundsRecords(history, journal, untold, plain);
     }
 
     public void upgrade(FeatureLevel level) {
@@ -53,22 +60,62 @@ public final class PendingFunds implements Encodable {
             records.useEntries();
             deadlines.shortenPages();
         }
+        if (level.atLeast(FeatureLevel.V0_7) && cohorts == null) {
+            cohorts = new Cohorts(count);
+        }
     }
 
-    /** Posts an entry from a checkout shard, with what it does to its leg's pending funds. */
-    public void post(Entry entry, long nowMs) {
+    /**
+     * Posts an entry from a checkout shard, with what it does to its leg's pending funds.
+     *
+     * @param placedAtMs see {@link Entry#placedAtMs}
+     */
+    public void post(Entry entry, long placedAtMs, long nowMs) {
         Deferral deferral = entry.deferral();
-        long position = deferral == null ? 0 : records.postIfFirst(entry, nowMs);
+        if (deferral != null && placedAtMs != 0 && sellPlain(entry, deferral, placedAtMs, nowMs)) {
+            return;
+        }
+        long position = deferral == null ? 0 : records.postIfFirst(entry, placedAtMs, nowMs);
         if (position > 0) {
             open(entry, position, nowMs);
             return;
         }
-        boolean mayConcern = deferral != null || (count > 0 && entry.kind() != EntryKind.SALE && earnedBy(entry) != 0);
-        Funds known = mayConcern ? find(entry.checkout(), entry.seller()) : null;
-        if (known != null && known.isPending() && known.currency().equals(entry.currency())) {
+        // Even a refund that costs the seller nothing gives the leg a key, since its later entries can find it no other
+        // way.
+        boolean mayConcern = deferral != null
+                || (count > 0 && entry.kind() != EntryKind.SALE && (earnedBy(entry) != 0 || placedAtMs != 0));
+        ShardHistory.Item found =
+                mayConcern ? records.find(new LegId(entry.checkout(), entry.seller()), placedAtMs) : null;
+        Funds known = found == null || records.isPast(found) ? null : Funds.in(found);
+        if (found != null
+                && known != null
+                && known.isPending()
+                && known.currency().equals(entry.currency())) {
+            noteChange(found, known);
             follow(known, entry, nowMs);
         } else {
             journal.post(entry, nowMs);
+        }
+    }
+
+    /** Posts the sale and returns true, unless anything about it is unusual. */
+    private boolean sellPlain(Entry sale, Deferral deferral, long placedAtMs, long nowMs) {
+        long postedAtMs = records.timeOf(nowMs);
+        long earned = earnedBy(sale);
+        boolean isPlain = earned > 0
+                && deferral.payableAtMs() > nowMs
+                && plain.takes(deferral, placedAtMs, postedAtMs)
+                && journal.besideSales(sale.checkout()).newest() == Trail.NONE;
+        if (isPlain) {
+            plain.sell(sale, deferral, earned, placedAtMs, postedAtMs);
+            countSold(postedAtMs);
+        }
+        return isPlain;
+    }
+
+    private void noteChange(ShardHistory.Item found, Funds pending) {
+        if (PlainLegs.isPlainSale(found)) {
+            plain.noteChange(found, pending);
         }
     }
 
@@ -85,9 +132,16 @@ public final class PendingFunds implements Encodable {
             return;
         }
         long position = records.defer(funds, sale, salePosition, nowMs);
-        count++;
+        countSold(funds.createdAtMs());
         if (deferral.hasTime()) {
             deadlines.add(deferral.payableAtMs(), position);
+        }
+    }
+
+    private void countSold(long soldAtMs) {
+        count++;
+        if (cohorts != null) {
+            cohorts.add(soldAtMs);
         }
     }
 
@@ -113,15 +167,19 @@ public final class PendingFunds implements Encodable {
     }
 
     /** Answers whether the leg's sale is here, and then with its funds. Those that are released already stay as they are. */
-    public Reply release(String checkout, String seller, long nowMs, Effects effects) {
-        Funds funds = find(checkout, seller);
-        if (funds == null) {
+    public Reply release(LegId leg, long placedAtMs, long nowMs, Effects effects) {
+        ShardHistory.Item latest = findLatest(leg, placedAtMs, 0);
+        if (latest == null) {
             return Reply.of(out -> out.flag(false));
         }
+        Funds funds = Funds.in(latest);
         if (funds.isPending()) {
-            effects.accepted(Act.of("funds.released", "").about(checkout, seller));
+            effects.accepted(Act.of("funds.released", "").about(leg.checkout(), leg.seller()));
+            noteChange(latest, funds);
         }
-        Encodable released = show(release(funds, Funds.State.RELEASED_BY_CALL, nowMs));
+        Encodable released = show(
+                release(funds, Funds.State.RELEASED_BY_CALL, nowMs),
+                funds.isPending() ? records.usesEntries() : untold.has(latest));
         return Reply.of(out -> released.write(out.flag(true)));
     }
 
@@ -134,47 +192,83 @@ public final class PendingFunds implements Encodable {
         deadlines.takeDue(nowMs, limit, position -> due.add(records.latest(history.read(position))));
         journal.balances().prefetch(due, Funds::seller, Funds::currency);
         due.forEach(funds -> release(funds, Funds.State.RELEASED_BY_TIME, nowMs));
+        releasePlain(plain.takeDue(nowMs, limit - due.size()), nowMs);
+    }
+
+    private void releasePlain(List<PlainLegs.Due> due, long nowMs) {
+        journal.balances()
+                .prefetch(
+                        due,
+                        each -> each.asSold().seller(),
+                        each -> each.asSold().currency());
+        for (PlainLegs.Due each : due) {
+            if (each.hasChanged()) {
+                release(records.latest(each.asSold(), true), Funds.State.RELEASED_BY_TIME, nowMs);
+            } else {
+                records.releasePlain(countReleased(each.asSold(), Funds.State.RELEASED_BY_TIME, nowMs), nowMs);
+            }
+        }
     }
 
     private Funds release(Funds funds, Funds.State how, long nowMs) {
         if (!funds.isPending()) {
             return funds;
         }
-        Funds released = funds.released(how, records.timeOf(nowMs));
+        Funds released = countReleased(funds, how, nowMs);
         records.release(released, nowMs);
-        count--;
         return released;
+    }
+
+    private Funds countReleased(Funds funds, Funds.State how, long nowMs) {
+        count--;
+        if (cohorts != null) {
+            cohorts.remove(funds.createdAtMs());
+        }
+        return funds.released(how, records.timeOf(nowMs));
     }
 
     public UntoldReleases untold() {
         return untold;
     }
 
-    /** The leg's funds, if they are released and may lack their event. */
-    private @Nullable Funds findUntold(String checkout, String seller) {
-        ShardHistory.Item item = untold.isEmpty() ? null : records.find(new LegId(checkout, seller));
-        return item != null && untold.has(item) ? Funds.in(item) : null;
+    private ShardHistory.@Nullable Item findLatest(LegId leg, long placedAtMs, long since) {
+        ShardHistory.Item found = records.find(leg, placedAtMs);
+        return found == null ? null : records.orItsRelease(found, since);
     }
 
     /** The releases whose events must come before those of the refunds that these entries belong to. */
     public List<Funds> untoldBefore(List<Entry> entries) {
         List<Funds> released = new ArrayList<>();
         for (Entry entry : entries) {
-            Funds funds = isOfRefund(entry.kind()) ? findUntold(entry.checkout(), entry.seller()) : null;
-            if (funds != null && !released.contains(funds)) {
-                released.add(funds);
+            // A release with no key can be found only by the refund's first entry. Any later one has a key.
+            boolean isAsked = isOfRefund(entry.kind())
+                    && (entry.kind() != EntryKind.REFUND_RESERVED || entry.placedAtMs() != 0)
+                    && !untold.isEmpty();
+            ShardHistory.Item latest = isAsked
+                    ? findLatest(new LegId(entry.checkout(), entry.seller()), entry.placedAtMs(), untold.toldUpTo())
+                    : null;
+            if (latest != null && untold.has(latest) && !released.contains(Funds.in(latest))) {
+                released.add(Funds.in(latest));
             }
         }
         return released;
     }
 
     public static boolean isOfRefund(EntryKind kind) {
-        return kind == EntryKind.REFUND_PAID || kind == EntryKind.REFUND_FAILED;
+        return kind.cause() == EntryKind.Cause.REFUND;
     }
 
-    /** The funds, followed by a flag only if their release may lack its event. */
-    public Encodable show(Funds funds) {
-        boolean isUntold = findUntold(funds.checkout(), funds.seller()) != null;
+    /** A leg's funds, followed by a flag only if their release may lack its event. */
+    public Reply show(LegId leg, long placedAtMs) {
+        ShardHistory.Item latest = findLatest(leg, placedAtMs, 0);
+        if (latest == null) {
+            // The node that asks has yet to hear of V0_7, and so couldn't have found a plain leg.
+            return placedAtMs == 0 && cohorts != null ? Verdict.JUST_UPGRADED : Verdict.NOT_FOUND;
+        }
+        return Reply.of(show(Funds.in(latest), untold.has(latest)));
+    }
+
+    private static Encodable show(Funds funds, boolean isUntold) {
         return out -> {
             funds.write(out);
             if (isUntold) {
@@ -183,19 +277,15 @@ public final class PendingFunds implements Encodable {
         };
     }
 
-    public @Nullable Funds find(String checkout, String seller) {
-        ShardHistory.Item item = records.find(new LegId(checkout, seller));
-        return item == null ? null : Funds.in(item);
-    }
-
     /** The seller's legs that have something pending, and then the {@link Positions} of the next page. */
     public Reply pageOf(String seller, Positions from, int limit) {
-        return records.pageOf(seller, from, limit);
+        long oldestMs = cohorts == null ? 0 : cohorts.oldestMs();
+        return new PendingList(history, records, seller, journal.balances().of(seller), oldestMs).page(from, limit);
     }
 
     /** The entries that only a sale leads to. */
-    public List<PlacedEntry> movesOf(Entry sale) {
-        return sale.deferral() == null ? List.of() : records.movesOf(new LegId(sale.checkout(), sale.seller()));
+    public List<PlacedEntry> movesOf(PlacedEntry sale) {
+        return sale.entry().deferral() == null ? List.of() : records.movesOf(sale);
     }
 
     /** The legs that have yet to be released. */
@@ -205,18 +295,26 @@ public final class PendingFunds implements Encodable {
 
     /** No leg's time comes before this. */
     public long nextDueMs() {
-        return deadlines.nextDueMs();
+        return Math.min(deadlines.nextDueMs(), plain.nextDueMs());
     }
 
     @Override
     public void write(Encoder out) {
         deadlines.write(out.number(count));
         records.write(out);
+        if (cohorts != null) {
+            cohorts.write(out);
+            plain.write(out);
+        }
     }
 
     public void load(Decoder in) {
         count = in.number();
         deadlines.load(in);
         records.load(in);
+        if (cohorts != null) {
+            cohorts.load(in);
+            plain.load(in);
+        }
     }
 }

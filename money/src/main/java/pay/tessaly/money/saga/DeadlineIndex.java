@@ -1,5 +1,7 @@
 package pay.tessaly.money.saga;
 
+import static java.util.Objects.requireNonNull;
+
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -9,6 +11,7 @@ import java.util.PriorityQueue;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -28,7 +31,10 @@ public final class DeadlineIndex implements Encodable {
     /** Sales that were posted close together fall due together, so a few pages are in use at a time. */
     private static final int CACHED_PAGES = 32;
 
-    private record Deadline(long dueMs, long position) implements Encodable, Comparable<Deadline> {
+    /** In strict order, the sales of all pages that overlap come in turn. Each page takes 16 KiB until its last is taken. */
+    private static final int CACHED_PAGES_IF_STRICT = 256;
+
+    public record Deadline(long dueMs, long position) implements Encodable, Comparable<Deadline> {
         @Override
         public int compareTo(Deadline other) {
             return dueMs != other.dueMs ? Long.compare(dueMs, other.dueMs) : Long.compare(position, other.position);
@@ -39,26 +45,45 @@ public final class DeadlineIndex implements Encodable {
             out.number(dueMs).number(position);
         }
 
-        static Deadline read(Decoder in) {
+        public static Deadline read(Decoder in) {
             return new Deadline(in.number(), in.number());
         }
     }
 
-    /** @param dueMs of the entry that follows the {@code taken} ones */
-    private record Cursor(long dueMs, long page, int taken) {}
+    /** The time and position are those of the entry that follows the {@code taken} ones. The position is 0 unless the order is strict. */
+    private record Cursor(long dueMs, long position, long page, int taken) implements Comparable<Cursor> {
+        @Override
+        public int compareTo(Cursor other) {
+            if (dueMs != other.dueMs) {
+                return Long.compare(dueMs, other.dueMs);
+            }
+            return position != other.position ? Long.compare(position, other.position) : Long.compare(page, other.page);
+        }
+    }
 
     private final ShardHistory history;
     private final PriorityQueue<Deadline> unpaged = new PriorityQueue<>();
-    private final TreeSet<Cursor> cursors =
-            new TreeSet<>(Comparator.comparingLong(Cursor::dueMs).thenComparingLong(Cursor::page));
+    private final TreeSet<Cursor> cursors = new TreeSet<>();
 
     /** By position, each page as times and positions in turn. */
     private final Long2ObjectLinkedOpenHashMap<long[]> cached = new Long2ObjectLinkedOpenHashMap<>();
 
+    private final boolean isStrict;
     private boolean shortensPages;
 
     public DeadlineIndex(ShardHistory history) {
+        this(history, false);
+    }
+
+    private DeadlineIndex(ShardHistory history, boolean isStrict) {
         this.history = history;
+        this.isStrict = isStrict;
+        shortensPages = isStrict;
+    }
+
+    /** One for {@link #takeFirst}. Since V0_7. */
+    public static DeadlineIndex inStrictOrder(ShardHistory history) {
+        return new DeadlineIndex(history, true);
     }
 
     /** From now on a page is written as differences. Since V0_5. */
@@ -73,7 +98,7 @@ public final class DeadlineIndex implements Encodable {
             long page = shortensPages
                     ? history.append(Stored.SHORT_DEADLINES, ShardHistory.NO_KEY, out -> writeShort(sorted, out))
                     : history.append(Stored.DEADLINES, ShardHistory.NO_KEY, out -> out.list(sorted, Deadline::write));
-            cursors.add(new Cursor(sorted.getFirst().dueMs, page, 0));
+            cursors.add(new Cursor(sorted.getFirst().dueMs, isStrict ? sorted.getFirst().position : 0, page, 0));
             unpaged.clear();
         }
     }
@@ -132,6 +157,23 @@ public final class DeadlineIndex implements Encodable {
         }
     }
 
+    /** The earliest, and of those the lowest position. Only if the order is strict. */
+    public @Nullable Deadline first() {
+        Deadline paged = cursors.isEmpty() ? null : new Deadline(cursors.first().dueMs, cursors.first().position);
+        return paged == null || (!unpaged.isEmpty() && unpaged.element().compareTo(paged) < 0) ? unpaged.peek() : paged;
+    }
+
+    /** Removes the {@link #first}, of which there must be one. */
+    public Deadline takeFirst() {
+        Deadline first = requireNonNull(first());
+        if (first.equals(unpaged.peek())) {
+            unpaged.remove();
+        } else {
+            takeFromPage(cursors.removeFirst(), first.dueMs, 1, _ -> {});
+        }
+        return first;
+    }
+
     /** The first page after this one that still has entries. */
     OptionalLong pageAfter(long page) {
         return cursors.stream()
@@ -178,9 +220,9 @@ public final class DeadlineIndex implements Encodable {
             action.accept(page[2 * next + 1]);
         }
         if (2 * next < page.length) {
-            cursors.add(new Cursor(page[2 * next], cursor.page, next));
+            cursors.add(new Cursor(page[2 * next], isStrict ? page[2 * next + 1] : 0, cursor.page, next));
             cached.put(cursor.page, page);
-            if (cached.size() > CACHED_PAGES) {
+            if (cached.size() > (isStrict ? CACHED_PAGES_IF_STRICT : CACHED_PAGES)) {
                 cached.removeFirst();
             }
         }
@@ -189,15 +231,18 @@ public final class DeadlineIndex implements Encodable {
 
     @Override
     public void write(Encoder out) {
-        out.list(sorted(), Deadline::write)
-                .list(
-                        cursors,
-                        (cursor, to) ->
-                                to.number(cursor.dueMs).number(cursor.page).number(cursor.taken));
+        out.list(sorted(), Deadline::write).list(cursors, (cursor, to) -> {
+            to.number(cursor.dueMs);
+            if (isStrict) {
+                to.number(cursor.position);
+            }
+            to.number(cursor.page).number(cursor.taken);
+        });
     }
 
     public void load(Decoder in) {
         unpaged.addAll(in.list(Deadline::read));
-        cursors.addAll(in.list(from -> new Cursor(from.number(), from.number(), from.count())));
+        cursors.addAll(
+                in.list(from -> new Cursor(from.number(), isStrict ? from.number() : 0, from.number(), from.count())));
     }
 }

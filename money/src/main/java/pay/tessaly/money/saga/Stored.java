@@ -54,6 +54,8 @@ public final class Stored {
 
     public static final int HANDOVER = 90;
     public static final int COPIED_POSITIONS = 91;
+    public static final int SALE_PAGE = 100;
+    public static final int RELEASE_MARK = 101;
 
     private Stored() {}
 

@@ -49,7 +49,9 @@ public enum Verdict implements Reply {
     /** A full refund would give back more than its client allows. */
     MORE_REMAINS,
     /** Any other refusal would tell of an undoing that is still hidden. */
-    AWAITS_GATEWAY;
+    AWAITS_GATEWAY,
+    /** The question is in an earlier level's form, which can't be answered any more. */
+    JUST_UPGRADED;
 
     public static final List<Verdict> ALL = List.of(values());
 

@@ -10,6 +10,7 @@ import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.finance.Sweeps;
 import pay.tessaly.money.finance.Terms;
 import pay.tessaly.money.journal.Journal;
+import pay.tessaly.money.journal.LegId;
 import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.journal.QuarterHours;
 import pay.tessaly.money.journal.Trail;
@@ -57,8 +58,8 @@ public sealed interface LedgerQuery extends Encodable {
     /** Gives a {@link LedgerMark}. Since V0_7. */
     record Mark() implements LedgerQuery {}
 
-    /** Gives the {@link Funds} of a deferred leg. */
-    record FundsOf(String checkout, String seller) implements LedgerQuery {}
+    /** Gives the {@link Funds} of a deferred leg. The time is that of its checkout, or 0 below V0_7. */
+    record FundsOf(String checkout, String seller, long placedAtMs) implements LedgerQuery {}
 
     /** Gives a page of the {@link Funds} that are pending. */
     record PendingLegs(String seller, Positions from, int limit) implements LedgerQuery {}
@@ -115,12 +116,8 @@ public sealed interface LedgerQuery extends Encodable {
                 Reply.of(out -> out.list(RunFigures.of(ledger, runs), RunFigures::write));
             case Mark() -> Reply.of(ledger.mark());
             case ClosedBefore() -> Reply.of(out -> out.number(journal.closedBeforeMs()));
-            case FundsOf(String checkout, String seller) -> {
-                Funds funds = ledger.pending().find(checkout, seller);
-                yield funds == null
-                        ? Verdict.NOT_FOUND
-                        : Reply.of(ledger.pending().show(funds));
-            }
+            case FundsOf(String checkout, String seller, long placedAtMs) ->
+                ledger.pending().show(new LegId(checkout, seller), placedAtMs);
             case PendingLegs(String seller, Positions from, int limit) ->
                 ledger.pending().pageOf(seller, from, limit);
             case PayoutsOfRun query -> Reply.of(RunPayouts.search(ledger, query));
@@ -167,7 +164,9 @@ public sealed interface LedgerQuery extends Encodable {
             case Mark() -> out.number(11);
             case OfRuns(List<RunFigures.Asked> runs) ->
                 out.number(12).list(runs, (each, to) -> to.text(each.run()).text(each.currency()));
-            case FundsOf(String checkout, String seller) ->
+            case FundsOf(String checkout, String seller, long placedAtMs)
+            when placedAtMs != 0 -> out.number(34).text(checkout).text(seller).number(placedAtMs);
+            case FundsOf(String checkout, String seller, long _) ->
                 out.number(30).text(checkout).text(seller);
             case PendingLegs(String seller, Positions from, int limit) -> {
                 from.write(out.number(31).text(seller));
@@ -194,7 +193,8 @@ public sealed interface LedgerQuery extends Encodable {
             case 10 -> new ClosedBefore();
             case 11 -> new Mark();
             case 12 -> new OfRuns(in.list(from -> new RunFigures.Asked(from.text(), from.text())));
-            case 30 -> new FundsOf(in.text(), in.text());
+            case 30 -> new FundsOf(in.text(), in.text(), 0);
+            case 34 -> new FundsOf(in.text(), in.text(), in.number());
             case 31 -> new PendingLegs(in.text(), Positions.read(in), in.count());
             case 32 -> new Accounts(in.text(), in.flag(), in.count(), in.count());
             case 33 -> new RunPreview(in.count(), Terms.read(in));

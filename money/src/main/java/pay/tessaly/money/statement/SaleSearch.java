@@ -35,7 +35,7 @@ public record SaleSearch(List<PlacedEntry> found, Span searched, boolean isOver)
             sale = find(history.newestFirst(before.to(), after.to()), query);
         }
         List<PlacedEntry> found = sale.stream()
-                .flatMap(sold -> Stream.concat(Stream.of(sold), pending.movesOf(sold.entry()).stream()))
+                .flatMap(sold -> Stream.concat(Stream.of(sold), pending.movesOf(sold).stream()))
                 .toList();
         return new SaleSearch(found, after, sale.isPresent() || after.size() == history.size());
     }

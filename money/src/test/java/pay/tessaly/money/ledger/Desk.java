@@ -74,10 +74,12 @@ public final class Desk implements ShardHistory {
         byte[] image = ledger().toBytes();
         byte[] reconciled = reconciliation().toBytes();
         FeatureLevel level = ledger().level();
+        byte[] untold = ledger().pending().untold().toBytes();
         shard = null;
         reconciliation().load(new Decoder(reconciled));
         ledger().upgrade(level);
         ledger().load(new Decoder(image));
+        ledger().pending().untold().load(new Decoder(untold));
         assertThat(ledger().toBytes()).isEqualTo(image);
     }
 

@@ -83,7 +83,7 @@ class FundsRecordsTest {
                         EntryRecord.move(EntryKind.FUNDS_DEFERRED, leg, "USD", 830),
                         EntryRecord.move(EntryKind.FUNDS_RELEASED, leg, "USD", 830),
                         chargeback);
-        assertThat(desk.ledger().pending().find(id, SELLER))
+        assertThat(Funds.read(Desk.open(desk.ledger().pending().show(leg, 0))))
                 .isEqualTo(
                         new Funds(id, SELLER, "USD", inAWeek, soldAtMs, 830, Funds.State.RELEASED_BY_TIME, desk.nowMs));
     }
@@ -119,7 +119,7 @@ class FundsRecordsTest {
             desk.restart();
         }
         for (String early : List.of("c2", "c12")) {
-            desk.apply(new LedgerCommand.Release(early, SELLER));
+            desk.apply(new LedgerCommand.Release(early, SELLER, 0));
             sold.remove(early);
         }
 

@@ -23,7 +23,7 @@ import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.pending.FundsCheck;
 
 @ParameterizedClass
-@EnumSource(names = {"V0_3", "V0_5"})
+@EnumSource(names = {"V0_3", "V0_5", "V0_7"})
 class PendingFundsTest {
     private static final Split LEG = new Split(1000, 100, 70);
     private static final long WEEK_MS = 7 * 86_400_000L;
@@ -31,10 +31,12 @@ class PendingFundsTest {
     /** Later sellers are in the history. */
     private final Desk desk = new Desk(Balances.ROWS_PER_PAGE);
 
+    private long placedAtMs;
     private long posted;
 
     PendingFundsTest(FeatureLevel level) {
         desk.ledger().upgrade(level);
+        placedAtMs = level.atLeast(FeatureLevel.V0_7) ? desk.nowMs : 0;
     }
 
     /** The leg earns its seller 830, and half of it 415. The ledger restarts after each step. */
@@ -68,7 +70,7 @@ class PendingFundsTest {
             switch (step) {
                 case "sale" -> sell("c", "s", new Deferral(payableAtMs));
                 case "payout" -> desk.apply(new LedgerCommand.PayOut("s", "p", "USD", 830));
-                case "release" -> desk.apply(new LedgerCommand.Release("c", "s"));
+                case "release" -> desk.apply(new LedgerCommand.Release("c", "s", placedAtMs));
                 case "due" -> releaseAt(payableAtMs);
                 case "refund" -> post(EntryKind.REFUND_RESERVED, LEG.share(500));
                 case "declined" -> post(EntryKind.REFUND_FAILED, LEG.share(500));
@@ -102,7 +104,7 @@ class PendingFundsTest {
                     .journal()
                     .post(new Entry(EntryKind.FUNDS_DRAWN, "s", "USD", Split.whole(30), checkout, "", ""), desk.nowMs);
         }
-        desk.apply(new LedgerCommand.Release("c12", "s"));
+        desk.apply(new LedgerCommand.Release("c12", "s", placedAtMs));
 
         assertThat(List.of(0L, Long.MAX_VALUE))
                 .allSatisfy(
@@ -124,9 +126,12 @@ class PendingFundsTest {
     void manyLegsStayOutOfTheImageAndAreEachReleasedAtTheirTime() {
         int legs = 20 * 1024;
         long startMs = desk.nowMs;
-        long[] timesMs =
-                new Random(1).longs(legs, startMs + 1, startMs + WEEK_MS).toArray();
+        long[] timesMs = new Random(1)
+                .longs(legs, startMs + 3_600_000, startMs + WEEK_MS)
+                .toArray();
         for (int leg = 0; leg < legs; leg++) {
+            desk.nowMs += 100;
+            placedAtMs = placedAtMs == 0 ? 0 : desk.nowMs;
             sell("c" + leg, "s" + leg % 600, new Deferral(timesMs[leg]));
         }
         // The open block of the hash chain is up to 16 KiB of it, and the accounts in memory 10 KiB.
@@ -169,6 +174,6 @@ class PendingFundsTest {
     }
 
     private void post(Entry entry) {
-        desk.apply(new LedgerCommand.Post(0, posted++, List.of(entry)));
+        desk.apply(new LedgerCommand.Post(0, posted++, List.of(entry.placedAt(placedAtMs))));
     }
 }

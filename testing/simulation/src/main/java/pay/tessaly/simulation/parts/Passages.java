@@ -66,7 +66,7 @@ final class Passages {
                 .toList();
     }
 
-    /** {@link ReleaseEvents} has no section to fill: all that it keeps is in the history. */
+    /** {@link ReleaseEvents} has no section below V0_7, and from then on only the last moments' releases. The suites of pending funds check it. */
     private Stream<PartTag> tagsOf(String kind) {
         return emptyState(kind, FeatureLevel.LATEST).parts().stream()
                 .filter(part -> !(part instanceof ReleaseEvents))

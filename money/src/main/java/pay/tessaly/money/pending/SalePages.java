@@ -1,0 +1,117 @@
+package pay.tessaly.money.pending;
+
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.journal.LegId;
+import pay.tessaly.money.saga.Stored;
+
+/**
+ * Finds a deferred sale that has no key, by the time at which its checkout was placed. All checkouts of a quarter of a second
+ * share one page, which has a fingerprint and a position for each of their sales. A page stays in memory while those arrive, and
+ * then goes into the history under one key. A sale that comes after that needs a key of its own.
+ *
+ * <p>The time only says where to look. The sale's own record says whose it is.
+ */
+final class SalePages implements Encodable {
+    private static final long PAGE_MS = 256;
+
+    /** How long a page takes sales. Each of them is about four bytes of the shard's image until then. */
+    static final long OPEN_MS = 15_000;
+
+    private static final int MAX_PAGE_BYTES = 64 << 10;
+
+    /** As many as two bytes of a number hold. */
+    private static final int FINGERPRINT_BITS = 14;
+
+    /** Each sale's fingerprint, and its distance from the one before. */
+    private static final class Page {
+        final Encoder sales = new Encoder();
+        long lastPosition;
+    }
+
+    private final ShardHistory history;
+    private final NavigableMap<Long, Page> open = new TreeMap<>();
+
+    SalePages(ShardHistory history) {
+        this.history = history;
+    }
+
+    /** @param nowMs the journal's time, which never goes back. Otherwise a page could open twice, and hide its first sales */
+    boolean takes(long placedAtMs, long nowMs) {
+        long number = placedAtMs / PAGE_MS;
+        Page page = open.get(number);
+        return !isOver(number, nowMs)
+                && placedAtMs < nowMs + OPEN_MS
+                && (page == null || page.sales.size() < MAX_PAGE_BYTES);
+    }
+
+    private static boolean isOver(long number, long nowMs) {
+        return (number + 1) * PAGE_MS + OPEN_MS <= nowMs;
+    }
+
+    /** For a sale that it {@link #takes}. */
+    void add(long placedAtMs, long legHash, long position, long nowMs) {
+        Page page = open.computeIfAbsent(placedAtMs / PAGE_MS, _ -> new Page());
+        page.sales.number(fingerprintOf(legHash)).number(position - page.lastPosition);
+        page.lastPosition = position;
+        while (isOver(open.firstKey(), nowMs)) {
+            Map.Entry<Long, Page> over = open.pollFirstEntry();
+            history.append(Stored.SALE_PAGE, keyOf(over.getKey()), out -> out.raw(over.getValue().sales));
+        }
+    }
+
+    ShardHistory.@Nullable Item find(LegId leg, long placedAtMs) {
+        Decoder sales = salesOf(placedAtMs / PAGE_MS);
+        long fingerprint = fingerprintOf(leg.hash());
+        for (long position = 0; sales.remaining() > 0; ) {
+            boolean mayBeIt = sales.number() == fingerprint;
+            position += sales.number();
+            ShardHistory.Item sale = mayBeIt ? history.read(position) : null;
+            if (sale != null && LegId.of(sale.key(), sale.value().fork()).equals(leg)) {
+                return sale;
+            }
+        }
+        return null;
+    }
+
+    private Decoder salesOf(long number) {
+        Page page = open.get(number);
+        if (page != null) {
+            return new Decoder(page.sales.array(), 0, page.sales.size());
+        }
+        ShardHistory.Item stored = history.find(keyOf(number));
+        return stored == null ? new Decoder(new byte[0]) : stored.value();
+    }
+
+    private static long fingerprintOf(long legHash) {
+        return legHash >>> (Long.SIZE - FINGERPRINT_BITS);
+    }
+
+    private static String keyOf(long number) {
+        return "!sold:" + number;
+    }
+
+    @Override
+    public void write(Encoder out) {
+        out.list(
+                open.entrySet(),
+                (each, to) -> to.number(each.getKey())
+                        .number(each.getValue().lastPosition)
+                        .bytes(each.getValue().sales));
+    }
+
+    void load(Decoder in) {
+        for (int left = in.count(); left > 0; left--) {
+            Page page = new Page();
+            open.put(in.number(), page);
+            page.lastPosition = in.number();
+            in.nested().copyRest(page.sales);
+        }
+    }
+}
