@@ -7,7 +7,8 @@
 | What a client learns | The whole placement; a header on each answer; **from each node, the ids that it leads** | Nodes don't know the URLs under which clients reach them. A header can't help an id's first call, which is the submit |
 | When the Java client asks | On a timer; if told to; **after every 200 calls that a node has served** | It needs no thread and no setting, and a command or a quiet shop never asks |
 | A stale answer | A redirect; **forwarding, as for any call** | Nothing new can go wrong. The node that gets the stray calls is soon asked again |
-| The load tool's default | To the owner; **to any node** | Most clients are behind a balancer, so those figures come first |
+| The load tool's default | **To the owner**; to any node | On six machines it took 22 to 47% off the median. `--balancer` gives the other figures |
+| Two nodes claim a shard | The first that said so; **the one whose answer changed last** | A dead node never withdraws its claim, so its successor went unused |
 
 The client may use none of the product's code, so `Owners` states the two hashes of an id again. `OwnersTest` compares it with the placement after splits.
 

@@ -1,5 +1,8 @@
 package pay.tessaly.api;
 
+import pay.tessaly.engine.shard.ShardKinds;
+import java.util.stream.Collectors;
+import java.util.Map;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -20,7 +23,7 @@ public final class Api {
     private final Node node;
     private final String adminKey;
     private final List<Route> routes;
-    private final AdmissionController admission;
+    private final Map<String, AdmissionController> admission;
     private final ShardSurvey survey;
     private final List<Wakefulness> wakefulnesses;
     private final List<ReadBudget> budgets;
@@ -37,7 +40,7 @@ public final class Api {
         budgets = node.reactors().stream()
                 .map(each -> new ReadBudget(each.loop(), node.newWorker()))
                 .toList();
-        admission = new AdmissionController(node.reactors().size());
+        admission = ShardKinds.ALL.stream().collect(Collectors.toUnmodifiableMap(kind -> kind, _ -> new AdmissionController(node.reactors().size(), node.reactors().getFirst().loop().nowMs())));
     }
 
     public Handler on(Reactor reactor, Meters meters, boolean accessLog) {

@@ -2,6 +2,7 @@ package pay.tessaly.api;
 
 import static java.util.Objects.requireNonNull;
 
+import pay.tessaly.cluster.placement.ReplicaStatus;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -52,7 +53,7 @@ public final class Exchange {
     private final Consumer<Response> respond;
     private final Target target;
     private final RequestLog log;
-    private final AdmissionController admission;
+    private final Map<String, AdmissionController> admission;
     private final ShardSurvey survey;
     private final SettingsReach reach;
     private final ReadBudget budget;
@@ -80,7 +81,7 @@ public final class Exchange {
             Request request,
             Consumer<Response> respond,
             RequestLog log,
-            AdmissionController admission,
+Map<String, AdmissionController> admission,
             ShardSurvey survey,
             SettingsReach reach,
             ReadBudget budget) {
@@ -213,8 +214,9 @@ public final class Exchange {
      * It throws nothing, since under overload most requests end here.
      */
     public boolean admitAt(Shard shard) {
-        QueueShare queue = admission
-                .queueOf(shard.id(), placement().shards(shard.kind()).size(), startedMs)
+        ReplicaStatus own = reactor.view().replicas().get(shard.id());
+        QueueShare queue = requireNonNull(admission.get(shard.kind()))
+                .queueOf(shard.id(), own != null && own.leading(), placement().shards(shard.kind()).size(), startedMs)
                 .share(request.method().equals("PUT"));
         boolean hasRoom = queue.admits(startedMs);
         if (!hasRoom) {

@@ -55,12 +55,13 @@ class BenchIT {
 
     @Test
     void auditIsCleanAfterAKillAPauseAndAWipedDisk() throws Exception {
-        JsonNode report = bench("faults-short");
+        JsonNode report = bench("faults-short", "--balancer");
 
         assertThat(report.path("node_events").findValuesAsString("action"))
                 .containsExactly(
                         "is killed", "is back", "is frozen", "is back", "is killed and loses its disk", "is back");
         assertThat(report.path("periods").findValuesAsString("name")).contains("fault and rejoin");
+        assertThat(report.at("/hops/0/mean_ms/commit_3").asDouble(0)).isPositive();
     }
 
     private JsonNode bench(String workload, String... options) throws IOException, InterruptedException {

@@ -1,5 +1,7 @@
 package pay.tessaly.client;
 
+import java.util.SequencedMap;
+import java.util.LinkedHashMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,7 +21,8 @@ public final class Owners {
 
     private record Known(int ranges, Map<Integer, List<Slice>> byRange) {}
 
-    private final Map<Integer, List<Slice>> byNode = new HashMap<>();
+    /** The node whose answer changed last comes first, since a dead node never withdraws its claim. */
+    private final SequencedMap<Integer, List<Slice>> byNode = new LinkedHashMap<>();
     private volatile Known known = new Known(0, Map.of());
 
     /** Takes a node's answer to {@link #PATH}, in place of its last. */
@@ -32,7 +35,8 @@ public final class Owners {
                         each.required("depth").intValue(),
                         each.required("bits").longValue()))
                 .toList();
-        if (!slices.equals(byNode.put(node, slices))) {
+        if (!slices.equals(byNode.get(node))) {
+            byNode.putFirst(node, slices);
             known = new Known(
                     answer.required("ranges").intValue(),
                     byNode.values().stream().flatMap(List::stream).collect(Collectors.groupingBy(Slice::range)));

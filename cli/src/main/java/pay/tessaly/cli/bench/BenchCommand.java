@@ -1,5 +1,6 @@
 package pay.tessaly.cli.bench;
 
+import pay.tessaly.load.WorkloadOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,8 +47,8 @@ public final class BenchCommand implements Callable<Integer> {
     @Mixin
     private ConditionOptions conditions;
 
-    @Option(names = "--seed", paramLabel = "N", description = "Replaces the file's seed.")
-    private @Nullable Long seed;
+    @Mixin
+    private WorkloadOptions changes;
 
     @Option(names = "--json", paramLabel = "OUT", description = "Also write the report to this file.")
     private @Nullable Path json;
@@ -102,8 +103,7 @@ public final class BenchCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
 
-        Workload workload =
-                seed == null ? Workload.read(file) : Workload.read(file).withSeed(seed);
+        Workload workload = changes.read(file);
         tls |= workload.client().realism().tls();
         if (tls && gatewayHttp1) {
             throw CommandFailure.misuse(

@@ -1,29 +1,59 @@
 package pay.tessaly.engine.admission;
 
+import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Turns away, at the node that is asked, the work that the cluster has no time for. It acts before a body is read, since a
  * refusal at the leader waits in the same queues as the work. Each shard has its own queue, so that one without a leader
- * can't take the others' room.
+ * can't take the others' room. A node has one of these for each kind of shard.
  */
 public final class AdmissionController {
     /** Any reactor can save this many checkouts a second, so a node that is idle, or has just started, counts on as many. */
     private static final double REACTOR_PACE_PER_S = 2000;
 
-    private final int reactors;
-    private final Map<Integer, PendingWrites> byShard = new ConcurrentHashMap<>();
+    private static final long PACE_AGE_MS = 50;
 
-    public AdmissionController(int reactors) {
+    private final int reactors;
+    private final Map<Integer, PendingWrites> byShard = new HashMap<>();
+    private final OwnerRouting routing;
+    private double nodePacePerS;
+    private long paceDueMs = Long.MIN_VALUE;
+
+    public AdmissionController(int reactors, long nowMs) {
         this.reactors = reactors;
+        routing = new OwnerRouting(nowMs);
     }
 
-    /** @param shards how many there are of its kind */
-    public PendingWrites queueOf(int shard, int shards, long nowMs) {
+    /**
+     * The queue for one new piece of work.
+     *
+     * @param isLed whether this node leads the shard
+     * @param shards how many there are of its kind
+     */
+    public synchronized PendingWrites queueOf(int shard, boolean isLed, int shards, long nowMs) {
         PendingWrites queue = byShard.get(shard);
-        return queue != null
-                ? queue
-                : byShard.computeIfAbsent(shard, _ -> new PendingWrites(REACTOR_PACE_PER_S * reactors / shards, nowMs));
+        if (queue == null) {
+            queue = new PendingWrites(REACTOR_PACE_PER_S * reactors / shards, nowMs);
+            byShard.put(shard, queue);
+        }
+        boolean isRouted = routing.count(shard, isLed, shards, nowMs);
+        queue.expect(isRouted ? partOfNodePacePerS(isLed, shards, nowMs) : 0);
+        return queue;
+    }
+
+    /** Another node's shard gets what a balancer would bring it, since that comes at once when its owner fails. */
+    private double partOfNodePacePerS(boolean isLed, int shards, long nowMs) {
+        if (nowMs >= paceDueMs) {
+            paceDueMs = nowMs + PACE_AGE_MS;
+            nodePacePerS = byShard.values().stream()
+                    .mapToDouble(queue -> queue.savesPerS(nowMs))
+                    .sum();
+        }
+        if (!isLed) {
+            return nodePacePerS / shards;
+        }
+        double coldPerS = REACTOR_PACE_PER_S * Math.min(reactors, routing.ledShards());
+        return Math.max(coldPerS, nodePacePerS) * routing.shareOfALedShard();
     }
 }

@@ -55,6 +55,7 @@ public final class PendingWrites {
     private final DecayingRate refused = new DecayingRate(1000);
     private final QueueShare payments = new QueueShare(this);
     private final QueueShare captures = payments.rest();
+    private volatile double expectedPerS;
     private int waiting;
     private double riseTokens;
     private long updatedMs;
@@ -85,6 +86,16 @@ public final class PendingWrites {
 
     public QueueShare share(boolean ofNewPayments) {
         return ofNewPayments ? payments : captures;
+    }
+
+    /** A pace that it may count on, whatever its own past. See {@link OwnerRouting}. */
+    void expect(double perS) {
+        expectedPerS = perS;
+    }
+
+    /** It leaves the queue as it is, since the time since its last use would otherwise count as a silence. */
+    synchronized double savesPerS(long nowMs) {
+        return saves.perS() * Math.exp((double) Math.min(0, updatedMs - nowMs) / PACE_WINDOW_MS);
     }
 
     synchronized boolean hasRoom(long nowMs) {
@@ -206,7 +217,7 @@ public final class PendingWrites {
     }
 
     private double pacePerS() {
-        return Math.max(minPacePerS, saves.perS());
+        return Math.max(Math.max(minPacePerS, expectedPerS), saves.perS());
     }
 
     /**

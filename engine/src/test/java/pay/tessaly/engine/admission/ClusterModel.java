@@ -19,7 +19,7 @@ final class ClusterModel {
 
     private record Save(PendingWrites queue, long sentMs, long doneMs) {}
 
-    private final AdmissionController admission = new AdmissionController(REACTORS);
+    private final AdmissionController admission = new AdmissionController(REACTORS, 0);
     private final Random random = new Random(1);
     private final PriorityQueue<Save> saves = new PriorityQueue<>(Comparator.comparingLong(Save::doneMs));
     private final ArrayDeque<Long> capturesAtMs = new ArrayDeque<>();
@@ -30,6 +30,8 @@ final class ClusterModel {
     private int batchMs;
     private int burstEveryMs = 1;
     private boolean retries;
+    private boolean toOwners;
+    private int ledShard;
     private double busyUntilMs;
     private long electedMs = Long.MIN_VALUE;
     private long nowMs;
@@ -61,6 +63,15 @@ final class ClusterModel {
     /** A refused client tries once more, after 1 to 3 s. Shares are still of first attempts. */
     void retryRefusals() {
         retries = true;
+    }
+
+    /** The node then gets all of its work for the one shard that it leads. */
+    void sendToOwners(boolean isOn) {
+        toOwners = isOn;
+    }
+
+    void leadAnotherShard() {
+        ledShard++;
     }
 
     void reseed(long seed) {
@@ -108,7 +119,8 @@ final class ClusterModel {
     }
 
     private boolean submit() {
-        PendingWrites queue = admission.queueOf(random.nextInt(SHARDS), SHARDS, nowMs);
+        int shard = toOwners ? ledShard : random.nextInt(SHARDS);
+        PendingWrites queue = admission.queueOf(shard, shard == ledShard, SHARDS, nowMs);
         if (!queue.admits(nowMs)) {
             return false;
         }

@@ -124,6 +124,30 @@ class PendingWritesTest {
         assertThat(node.offer(30_000, 10_000).acceptedShare()).isEqualTo(1);
     }
 
+    @ParameterizedTest
+    @CsvSource({"11000, 1", "11000, 30", "40000, 30", "40000, 80"})
+    void workThatOnlyMovesBetweenQueuesIsNotRefused(int capacity, int roundTripMs) {
+        int usual = capacity * 3 / 4;
+        ClusterModel node = warm(capacity, roundTripMs, usual);
+        node.sendToOwners(true);
+        assertThat(node.offer(usual, 30_000).acceptedShare()).isEqualTo(1);
+        node.leadAnotherShard();
+        assertThat(node.offer(usual, 30_000).acceptedShare()).isEqualTo(1);
+        node.sendToOwners(false);
+        assertThat(node.offer(usual, 30_000).acceptedShare()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"11000, 1, 250", "40000, 1, 250", "40000, 30, 500"})
+    void aSpikeAtTheOwnerIsStillRefused(int capacity, int roundTripMs, long p99Ms) {
+        ClusterModel node = warm(capacity, roundTripMs, capacity * 3 / 4);
+        node.sendToOwners(true);
+        node.offer(2 * capacity, 5000);
+        ClusterModel.Result lasting = node.offer(2 * capacity, 60_000);
+        assertThat(lasting.acceptedPerS()).isGreaterThan(0.9 * capacity);
+        assertThat(lasting.saveP99Ms()).isLessThan(p99Ms);
+    }
+
     @Test
     void aNodeThatHasJustStartedTakesTheSale() {
         assertThat(new ClusterModel(11_000, 30).offer(8300, 10_000).acceptedShare())
@@ -140,13 +164,13 @@ class PendingWritesTest {
 
     @Test
     void aShardWithoutALeaderTakesNoRoomFromAnother() {
-        AdmissionController admission = new AdmissionController(4);
+        AdmissionController admission = new AdmissionController(4, 0);
         int taken = 0;
-        while (admission.queueOf(1, 2, 0).admits(0)) {
-            admission.queueOf(1, 2, 0).sent();
+        while (admission.queueOf(1, false, 2, 0).admits(0)) {
+            admission.queueOf(1, false, 2, 0).sent();
             taken++;
         }
         assertThat(taken).isBetween(3000, 5000);
-        assertThat(admission.queueOf(2, 2, 0).admits(0)).isTrue();
+        assertThat(admission.queueOf(2, false, 2, 0).admits(0)).isTrue();
     }
 }

@@ -1,5 +1,6 @@
 package pay.tessaly.load;
 
+import picocli.CommandLine.Mixin;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -60,8 +61,8 @@ public final class LoadCommand implements Callable<Integer> {
     @Option(names = "--json", paramLabel = "OUT", description = "Also write the report to this file.")
     private @Nullable Path json;
 
-    @Option(names = "--seed", paramLabel = "N", description = "Replaces the file's seed.")
-    private @Nullable Long seed;
+    @Mixin
+    private WorkloadOptions changes;
 
     @Option(
             names = "--threads",
@@ -79,8 +80,7 @@ public final class LoadCommand implements Callable<Integer> {
     public Integer call() throws IOException, InterruptedException {
         LoadRun.Options options = checkedOptions();
         try {
-            Workload workload =
-                    seed == null ? Workload.read(file) : Workload.read(file).withSeed(seed);
+            Workload workload = changes.read(file);
             workload.gatewayKeyTtlS()
                     .ifPresent(ttlS -> System.out.println("The gateway will forget keys after " + ttlS
                             + " s; the nodes' --gateway-key-ttl must say the same."));

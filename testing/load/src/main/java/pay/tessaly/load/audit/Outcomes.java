@@ -19,6 +19,9 @@ import pay.tessaly.load.workload.Pass.Window;
 
 /** What became of a part's checkouts, as the audit found it. A share or time with nothing to measure is NaN. */
 public final class Outcomes {
+    /** What a failover may add to a checkout that it catches. */
+    public static final long FAILOVER_US = 5_000_000;
+
     private final History history;
     private final Sightings seen;
     private final GatewayFacts gateway;
@@ -123,20 +126,44 @@ public final class Outcomes {
                 / count(checkout -> seen.status(checkout) != Status.UNSEEN);
     }
 
-    /** The time that the cluster added to followed automatic checkouts, leaving out those hit by a gateway fault or open when a node fault began. */
+    /**
+     * The time that the cluster added to followed automatic checkouts that met no gateway fault. It counts from the first
+     * attempt, and one that was never saved counts as endless. One that was open when a node fault began is let off {@link #FAILOVER_US}.
+     */
     public Latencies overhead(Window window, List<Long> faultStartsUs) {
         Latencies overhead = new Latencies();
-        followed()
-                .filter(checkout -> !history.plan().isManual(checkout))
-                .filter(checkout -> isScheduledIn(window, checkout) && !gateway.checkouts.has(checkout, Mark.FAULTED))
-                .forEach(checkout -> {
-                    long fromUs = history.plan().scheduledUs(checkout);
-                    long toUs = seen.seenFinalUs(checkout);
-                    if (faultStartsUs.stream().noneMatch(faultUs -> fromUs <= faultUs && faultUs < toUs)) {
-                        overhead.add(toUs - fromUs - gateway.workingUs(checkout));
-                    }
-                });
+        timed().filter(checkout -> isScheduledIn(window, checkout)).forEach(checkout -> {
+            boolean isCaught = faultStartsUs.stream().anyMatch(faultUs -> wasOpenBetween(checkout, faultUs, faultUs));
+            overhead.add(Math.max(0, addedUs(checkout) - (isCaught ? FAILOVER_US : 0)));
+        });
         return overhead;
+    }
+
+    /** The same with no allowance, for the checkouts that a fault found open or that came during its failover. */
+    public Latencies addedInFailover(long faultUs) {
+        Latencies added = new Latencies();
+        timed().filter(checkout -> wasOpenBetween(checkout, faultUs, faultUs + FAILOVER_US))
+                .forEach(checkout -> added.add(addedUs(checkout)));
+        return added;
+    }
+
+    private IntStream timed() {
+        return IntStream.range(0, checkoutFinalUs.length)
+                .filter(checkout -> history.isFollowed(checkout)
+                        && !history.plan().isManual(checkout)
+                        && !gateway.checkouts.has(checkout, Mark.FAULTED));
+    }
+
+    private long addedUs(int checkout) {
+        return history.isAccepted(checkout)
+                ? seen.seenFinalUs(checkout) - history.plan().scheduledUs(checkout) - gateway.workingUs(checkout)
+                : NEVER;
+    }
+
+    /** One that was never saved ended with its refusals, and isn't open for ever. */
+    private boolean wasOpenBetween(int checkout, long fromUs, long toUs) {
+        long scheduledUs = history.plan().scheduledUs(checkout);
+        return scheduledUs <= toUs && fromUs < (history.isAccepted(checkout) ? seen.seenFinalUs(checkout) : scheduledUs);
     }
 
     /** For each traced checkout of the window that completed with no fault at the gateway, its time in each hop. */

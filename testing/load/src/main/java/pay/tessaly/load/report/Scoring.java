@@ -108,7 +108,22 @@ public record Scoring(
                     .forEach((measure, limit) ->
                             limits.add(new Limit(measure.field(), scope, limit, value(measure, meter))));
         }
+        limits.addAll(failoverLimits());
         return limits;
+    }
+
+    /** A workload's windows leave a fault's first seconds out. If it limits the added time at all, they get this limit. */
+    private List<Limit> failoverLimits() {
+        if (pass().windows().stream().noneMatch(window -> window.limits().containsKey(Measure.MAX_OVERHEAD_P99_MS))) {
+            return List.of();
+        }
+        return faults.stream()
+                .map(fault -> new Limit(
+                        "max_failover_p99_ms",
+                        "at " + Report.show(fault.fromS()) + " s",
+                        Outcomes.FAILOVER_US / 1000.0,
+                        outcomes.addedInFailover((long) (fault.fromS() * 1e6)).percentileMs(99)))
+                .toList();
     }
 
     private double value(Measure measure, WindowMeter meter) {

@@ -7,7 +7,7 @@ package pay.tessaly.load.workload;
  * @param deferred the share of legs whose funds are pending until {@code deferredForS} after their checkout's arrival
  * @param storedKey whether checkouts and refunds are sent with a key that the cluster has made
  * @param huffman whether requests' headers are Huffman-coded, as most clients' are
- * @param toOwners whether calls about a checkout go to the node that leads its shard, as the Java client's do
+ * @param toOwners whether calls about a checkout go to the node that leads its shard, as the Java client's do, and as they do by default
  */
 public record Realism(
         boolean uuids,
@@ -30,6 +30,10 @@ public record Realism(
                 fields.flag("stored_key"),
                 fields.flag("tls"),
                 fields.flag("huffman"),
-                fields.flag("to_owners"));
+                !fields.has("to_owners") || fields.flag("to_owners"));
+    }
+
+    Realism behindBalancer() {
+        return new Realism(uuids, metadataFields, deferred, deferredForS, storedKey, tls, huffman, false);
     }
 }

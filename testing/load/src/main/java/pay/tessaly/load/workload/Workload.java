@@ -55,7 +55,11 @@ public record Workload(
             ManualCapture manualCapture,
             Marketplace marketplace,
             Realism realism,
-            List<PaymentMethod> paymentMethods) {}
+            List<PaymentMethod> paymentMethods) {
+        Client behindBalancer() {
+            return new Client(duplicateSubmit, conflictingReuse, statusReadsPerCheckout, balanceReadsPerCheckout, payoutsPerCheckout, concurrentPayoutsSameSeller, refundsPerCheckout, manualCapture, marketplace, realism.behindBalancer(), paymentMethods);
+        }
+    }
 
     /** The checkouts that arrive from {@code fromS} on carry a token for this gateway. */
     public record PaymentMethod(String gateway, double fromS) {}
@@ -106,15 +110,20 @@ public record Workload(
     }
 
     public Workload withSeed(long newSeed) {
-        return with(newSeed, durationS, arrivals, pass);
+        return with(newSeed, durationS, arrivals, client, pass);
+    }
+
+    /** Its clients call any node, which forwards the call. */
+    public Workload behindBalancer() {
+        return with(seed, durationS, arrivals, client.behindBalancer(), pass);
     }
 
     /** The same clients and gateway, at other rates and under other limits. */
     public Workload withArrivals(double newDurationS, List<Arrival> newArrivals, Pass newPass) {
-        return with(seed, newDurationS, newArrivals, newPass);
+        return with(seed, newDurationS, newArrivals, client, newPass);
     }
 
-    private Workload with(long newSeed, double newDurationS, List<Arrival> newArrivals, Pass newPass) {
+    private Workload with(long newSeed, double newDurationS, List<Arrival> newArrivals, Client newClient, Pass newPass) {
         return new Workload(
                 name,
                 newSeed,
@@ -124,7 +133,7 @@ public record Workload(
                 sellers,
                 amount,
                 currencies,
-                client,
+                newClient,
                 gateway,
                 firstGateway,
                 gatewayKeyTtlS,

@@ -82,7 +82,7 @@ class AuditTest {
         assertThat(outcomes.completedIn(all)).isEqualTo(checkouts - 2);
         assertThat(outcomes.acceptedShare(all)).isEqualTo((checkouts - 1.0) / checkouts);
         assertThat(outcomes.unforcedCompensationShare()).isZero();
-        assertThat(outcomes.overhead(all, List.of()).percentileMs(99)).isCloseTo(500, within(1.0));
+        assertThat(outcomes.overhead(all, List.of()).percentileMs(90)).isCloseTo(500, within(1.0));
         assertThat(outcomes.slowestFinalS(0)).isEqualTo(1);
     }
 
@@ -98,6 +98,19 @@ class AuditTest {
         long faultUs = sale.plan.scheduledUs(COMPLETED) + 1;
         Window ofItsEnd = new Window((faultUs + SECOND_US - 2) / 1e6, (faultUs + SECOND_US) / 1e6, Map.of());
         assertThat(outcomes.addedToAll(ofItsEnd).percentileMs(100)).isBetween(500.0, 501.0);
+    }
+
+    @Test
+    void theVerdictCountsFromTheFirstClick() throws Exception {
+        Outcomes outcomes = sale.audit();
+        long faultUs = sale.plan.scheduledUs(COMPLETED);
+        Window ofCaught = new Window(faultUs / 1e6 - 1e-6, faultUs / 1e6 + 1e-6, Map.of());
+
+        assertThat(outcomes.overhead(new Window(0, 60, Map.of()), List.of()).percentileMs(100))
+                .as("the checkout that was never saved")
+                .isInfinite();
+        assertThat(outcomes.overhead(ofCaught, List.of(faultUs)).percentileMs(100)).isZero();
+        assertThat(outcomes.addedInFailover(faultUs).percentileMs(50)).isCloseTo(500, within(1.0));
     }
 
     @Test
