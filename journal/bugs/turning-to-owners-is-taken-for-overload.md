@@ -9,7 +9,7 @@ Of the checkouts from then to second 32, 49% were refused at least once, and the
 The queue took that for overload, and in overload it admits only a quarter more than its pace, which it averages over 3 s. A leader that moves under such clients has the same effect, and so has a cold start.
 
 **Fix.** `OwnerRouting` notices when the led shards get far more than an even share. The node's whole pace is then divided among them, and each other queue keeps an even share, for the calls that come when its owner fails.
-Under clients that call any node, nothing changes. AFTER
+Under clients that call any node, nothing changes.
 
 Dividing the pace by each queue's share of the requests was rejected unmeasured: a slow shard's refused clients come again, and would raise its share and so its wait.
 

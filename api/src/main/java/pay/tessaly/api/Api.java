@@ -1,11 +1,10 @@
 package pay.tessaly.api;
 
-import pay.tessaly.engine.shard.ShardKinds;
-import java.util.stream.Collectors;
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.gather.ShardSurvey;
 import pay.tessaly.cluster.placement.ArchiveMove;
@@ -13,6 +12,7 @@ import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.AdmissionController;
 import pay.tessaly.engine.metrics.Meters;
+import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.http.Handler;
 import pay.tessaly.http.Request;
 
@@ -40,7 +40,12 @@ public final class Api {
         budgets = node.reactors().stream()
                 .map(each -> new ReadBudget(each.loop(), node.newWorker()))
                 .toList();
-        admission = ShardKinds.ALL.stream().collect(Collectors.toUnmodifiableMap(kind -> kind, _ -> new AdmissionController(node.reactors().size(), node.reactors().getFirst().loop().nowMs())));
+        admission = ShardKinds.ALL.stream()
+                .collect(Collectors.toUnmodifiableMap(
+                        kind -> kind,
+                        _ -> new AdmissionController(
+                                node.reactors().size(),
+                                node.reactors().getFirst().loop().nowMs())));
     }
 
     public Handler on(Reactor reactor, Meters meters, boolean accessLog) {

@@ -2,7 +2,6 @@ package pay.tessaly.api;
 
 import static java.util.Objects.requireNonNull;
 
-import pay.tessaly.cluster.placement.ReplicaStatus;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +21,7 @@ import pay.tessaly.base.Sha256;
 import pay.tessaly.cluster.directory.SettingsReach;
 import pay.tessaly.cluster.gather.ShardSurvey;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.SettingsLease;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
@@ -81,7 +81,7 @@ public final class Exchange {
             Request request,
             Consumer<Response> respond,
             RequestLog log,
-Map<String, AdmissionController> admission,
+            Map<String, AdmissionController> admission,
             ShardSurvey survey,
             SettingsReach reach,
             ReadBudget budget) {
@@ -216,7 +216,11 @@ Map<String, AdmissionController> admission,
     public boolean admitAt(Shard shard) {
         ReplicaStatus own = reactor.view().replicas().get(shard.id());
         QueueShare queue = requireNonNull(admission.get(shard.kind()))
-                .queueOf(shard.id(), own != null && own.leading(), placement().shards(shard.kind()).size(), startedMs)
+                .queueOf(
+                        shard.id(),
+                        own != null && own.leading(),
+                        placement().shards(shard.kind()).size(),
+                        startedMs)
                 .share(request.method().equals("PUT"));
         boolean hasRoom = queue.admits(startedMs);
         if (!hasRoom) {

@@ -1,10 +1,9 @@
 package pay.tessaly.client;
 
-import java.util.SequencedMap;
 import java.util.LinkedHashMap;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.stream.Collectors;
 import tools.jackson.databind.JsonNode;
 
@@ -23,6 +22,7 @@ public final class Owners {
 
     /** The node whose answer changed last comes first, since a dead node never withdraws its claim. */
     private final SequencedMap<Integer, List<Slice>> byNode = new LinkedHashMap<>();
+
     private volatile Known known = new Known(0, Map.of());
 
     /** Takes a node's answer to {@link #PATH}, in place of its last. */

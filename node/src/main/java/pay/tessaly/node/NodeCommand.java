@@ -83,6 +83,7 @@ public abstract class NodeCommand implements Callable<Integer> {
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
         ServerConfig config = options.config();
+        SpanExport.Collector collector = options.collector();
         NativeLibraries.load();
         Identity clients = options.towardsClients();
         Identity peers = options.towardsPeers();
@@ -134,6 +135,13 @@ public abstract class NodeCommand implements Callable<Integer> {
         warmUp(server.node());
         server.node().start();
         server.overviews().start(options.consoleUrl(http, httpTls != null));
+        if (collector != null) {
+            SpanExport.start(
+                    collector,
+                    options.name,
+                    server.meters().spans(),
+                    host.loops().getFirst());
+        }
         Scheduling.lowerJvmThreadsOnceWarm();
         Scheduling.spreadThreads();
         LOG.info(

@@ -127,13 +127,21 @@ final class NodeOptions {
     @Option(names = "--access-log", description = "Log a line for every request. It costs CPU at high rates.")
     boolean accessLog;
 
+    @Option(
+            names = "--otlp-url",
+            paramLabel = "URL",
+            defaultValue = "${env:TPAY_OTLP_URL:-}",
+            description =
+                    "Send the spans of sampled requests to this OpenTelemetry collector, over HTTP (default: TPAY_OTLP_URL).")
+    String otlpUrl = "";
+
     final int loops = Math.min(MAX_DEFAULT_LOOPS, Runtime.getRuntime().availableProcessors());
 
     ServerConfig config() {
         require(Ids.isValid(name), "--name " + Ids.RULE);
         require(ShardKinds.ALL.containsAll(roles), "--roles takes orchestrator, ledger or both");
         List<URI> gatewayUrls = gatewayUrls();
-        gatewayUrls.forEach(this::requirePrivate);
+        gatewayUrls.forEach(url -> requirePrivate("--gateway", url));
         String address = address();
         byte[] literal = NetUtil.createByteArrayFromIpAddressString(
                 PeerNetwork.parse(address).getHostString());
@@ -191,16 +199,25 @@ final class NodeOptions {
                 .toList();
     }
 
-    private void requirePrivate(URI gateway) {
-        if (!insecure && gateway.getScheme().equals("http")) {
-            InetSocketAddress resolved = new InetSocketAddress(WebUrls.hostOf(gateway), 0);
+    SpanExport.@Nullable Collector collector() {
+        if (otlpUrl.isBlank()) {
+            return null;
+        }
+        URI url = read("--otlp-url", otlpUrl, WebUrls::parseBase);
+        requirePrivate("--otlp-url", url);
+        return SpanExport.Collector.of(url, System.getenv().getOrDefault(SpanExport.HEADERS_VARIABLE, ""));
+    }
+
+    private void requirePrivate(String flag, URI url) {
+        if (!insecure && url.getScheme().equals("http")) {
+            InetSocketAddress resolved = new InetSocketAddress(WebUrls.hostOf(url), 0);
             require(
                     !resolved.isUnresolved(),
-                    "the host of --gateway " + gateway
+                    "the host of " + flag + ' ' + url
                             + " is unknown; if it comes later, use https, or pass --insecure");
             require(
                     isLoopback(resolved),
-                    "--gateway " + gateway + " would carry plain text over the network; use https, or pass --insecure");
+                    flag + ' ' + url + " would carry plain text over the network; use https, or pass --insecure");
         }
     }
 

@@ -23,7 +23,12 @@ import tools.jackson.databind.PropertyNamingStrategies;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ObjectNode;
 
-/** One workload on one fresh cluster. {@code keep} is where to leave its data and logs. */
+/**
+ * One workload on one fresh cluster.
+ *
+ * @param keep where to leave its data and logs, or null to delete them
+ * @param archive null for a cluster without one
+ */
 record Bench(
         Workload workload,
         double base,

@@ -1,6 +1,5 @@
 package pay.tessaly.cli.bench;
 
-import pay.tessaly.load.WorkloadOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.Founding.Shape;
 import pay.tessaly.cli.local.LocalCluster;
 import pay.tessaly.cli.local.ShardOptions;
+import pay.tessaly.load.WorkloadOptions;
 import pay.tessaly.load.workload.Workload;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

@@ -19,7 +19,9 @@ class SpanLogTest {
         long position = log.from(0).next();
         add(2, 3);
 
-        assertThat(log.from(position).spans()).extracting(span -> span.context().spanId()).containsExactly(2L);
+        assertThat(log.from(position).spans())
+                .extracting(span -> span.context().spanId())
+                .containsExactly(2L);
         assertThat(log.from(position + 1).spans()).isEmpty();
     }
 

@@ -1,6 +1,5 @@
 package pay.tessaly.load;
 
-import picocli.CommandLine.Mixin;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -15,6 +14,7 @@ import pay.tessaly.load.report.Report;
 import pay.tessaly.load.workload.InvalidWorkloadException;
 import pay.tessaly.load.workload.Workload;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;

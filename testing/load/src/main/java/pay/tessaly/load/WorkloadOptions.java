@@ -10,7 +10,9 @@ public final class WorkloadOptions {
     @Option(names = "--seed", paramLabel = "N", description = "Replaces the file's seed.")
     private @Nullable Long seed;
 
-    @Option(names = "--balancer", description = "Clients call any node, as through a load balancer, and not each checkout's owner.")
+    @Option(
+            names = "--balancer",
+            description = "Clients call any node, as through a load balancer, and not each checkout's owner.")
     private boolean balancer;
 
     public Workload read(Path file) {

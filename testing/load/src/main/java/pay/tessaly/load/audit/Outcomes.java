@@ -163,7 +163,8 @@ public final class Outcomes {
     /** One that was never saved ended with its refusals, and isn't open for ever. */
     private boolean wasOpenBetween(int checkout, long fromUs, long toUs) {
         long scheduledUs = history.plan().scheduledUs(checkout);
-        return scheduledUs <= toUs && fromUs < (history.isAccepted(checkout) ? seen.seenFinalUs(checkout) : scheduledUs);
+        return scheduledUs <= toUs
+                && fromUs < (history.isAccepted(checkout) ? seen.seenFinalUs(checkout) : scheduledUs);
     }
 
     /** For each traced checkout of the window that completed with no fault at the gateway, its time in each hop. */

@@ -57,7 +57,18 @@ public record Workload(
             Realism realism,
             List<PaymentMethod> paymentMethods) {
         Client behindBalancer() {
-            return new Client(duplicateSubmit, conflictingReuse, statusReadsPerCheckout, balanceReadsPerCheckout, payoutsPerCheckout, concurrentPayoutsSameSeller, refundsPerCheckout, manualCapture, marketplace, realism.behindBalancer(), paymentMethods);
+            return new Client(
+                    duplicateSubmit,
+                    conflictingReuse,
+                    statusReadsPerCheckout,
+                    balanceReadsPerCheckout,
+                    payoutsPerCheckout,
+                    concurrentPayoutsSameSeller,
+                    refundsPerCheckout,
+                    manualCapture,
+                    marketplace,
+                    realism.behindBalancer(),
+                    paymentMethods);
         }
     }
 
@@ -123,7 +134,8 @@ public record Workload(
         return with(seed, newDurationS, newArrivals, client, newPass);
     }
 
-    private Workload with(long newSeed, double newDurationS, List<Arrival> newArrivals, Client newClient, Pass newPass) {
+    private Workload with(
+            long newSeed, double newDurationS, List<Arrival> newArrivals, Client newClient, Pass newPass) {
         return new Workload(
                 name,
                 newSeed,

@@ -109,7 +109,8 @@ class AuditTest {
         assertThat(outcomes.overhead(new Window(0, 60, Map.of()), List.of()).percentileMs(100))
                 .as("the checkout that was never saved")
                 .isInfinite();
-        assertThat(outcomes.overhead(ofCaught, List.of(faultUs)).percentileMs(100)).isZero();
+        assertThat(outcomes.overhead(ofCaught, List.of(faultUs)).percentileMs(100))
+                .isZero();
         assertThat(outcomes.addedInFailover(faultUs).percentileMs(50)).isCloseTo(500, within(1.0));
     }
 

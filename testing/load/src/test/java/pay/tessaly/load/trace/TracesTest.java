@@ -37,15 +37,20 @@ class TracesTest {
     private final Traces traces = new Traces(5);
 
     private void tell(int node, long aheadUs, long roundTripUs, String spans) {
-        ObjectNode answer = JsonNodeFactory.instance.objectNode().put("now_us", 5001 + aheadUs).put("next", "9");
+        ObjectNode answer = JsonNodeFactory.instance
+                .objectNode()
+                .put("now_us", 5001 + aheadUs)
+                .put("next", "9");
         ArrayNode list = answer.putArray("spans");
-        spans.lines().map(line -> line.split(",")).forEach(fields -> list.addObject()
-                .put("trace_id", traces.traceParent(CHECKOUT).substring(3, 35))
-                .put("name", fields[0])
-                .put("span_id", HexFormat.of().toHexDigits(Long.parseLong(fields[1])))
-                .put("parent_id", HexFormat.of().toHexDigits(Long.parseLong(fields[2])))
-                .put("start_us", Long.parseLong(fields[3]) + aheadUs)
-                .put("end_us", Long.parseLong(fields[4]) + aheadUs));
+        spans.lines()
+                .map(line -> line.split(","))
+                .forEach(fields -> list.addObject()
+                        .put("trace_id", traces.traceParent(CHECKOUT).substring(3, 35))
+                        .put("name", fields[0])
+                        .put("span_id", HexFormat.of().toHexDigits(Long.parseLong(fields[1])))
+                        .put("parent_id", HexFormat.of().toHexDigits(Long.parseLong(fields[2])))
+                        .put("start_us", Long.parseLong(fields[3]) + aheadUs)
+                        .put("end_us", Long.parseLong(fields[4]) + aheadUs));
         traces.learn(node, 5000, answer, 5000 + roundTripUs);
     }
 

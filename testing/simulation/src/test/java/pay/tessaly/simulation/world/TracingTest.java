@@ -104,7 +104,8 @@ class TracingTest {
     void onlyACallerWithAKeyWhoSamplesIsTraced() {
         assertThat(submit("wrong", SAMPLED)).isEqualTo(401);
         assertThat(submit(Client.ADMIN_KEY, SAMPLED.replace("-01", "-00"))).isEqualTo(200);
-        assertThat(submit(Client.ADMIN_KEY, SAMPLED.replace(CALLER, "0".repeat(16)))).isEqualTo(200);
+        assertThat(submit(Client.ADMIN_KEY, SAMPLED.replace(CALLER, "0".repeat(16))))
+                .isEqualTo(200);
 
         assertThat(spans()).isEmpty();
     }
