@@ -12,3 +12,10 @@ plant loss-pauses-nothing double-loss replica/RestartGuard 'sources.requirePause
 plant no-lineage wrong-folder store/Lineage 'List<LogPosition> theirs = other.positions();' 'List<LogPosition> theirs = null; if (true) return false;'
 plant no-probation wrong-folder replica/LineageCheck 'allowsAll = false;' ''
 plant checkpoint-of-a-lagging-follower faults replica/LazyApplier 'current().write(out);' 'machine.write(out);'
+
+# Sealed segments.
+plant segment-not-synced damaged-segments store/SegmentFolder 'draft.sync();' ''
+plant segment-not-salvaged damaged-segments store/SegmentFile 'offset < whole.length;' 'offset < 0;'
+plant segment-not-sealed-again damaged-segments store/Sealer 'if (damaged != null)' 'if (false)'
+plant segment-not-salted damaged-segments store/SegmentId 'Frames.salt(digest, to)' 0
+plant sealed-records-left damaged-segments store/Scrubber 'file.get().freeIfLeft(sealed);' ''

@@ -23,7 +23,7 @@ public interface Disk {
     /** After a crash the file has either its old content or this one; on return, this one. */
     void replace(String name, byte[] content);
 
-    /** Durable on return. */
+    /** Of a file or a folder. Durable on return. */
     void rename(String from, String to);
 
     /** Tells a file from any copy of it. It survives renaming, a change of owner, and a snapshot of the volume. 0 if there is no file. */

@@ -261,6 +261,7 @@ public final class FileDisk implements Disk {
         private final Path path;
         private final FileChannel channel;
         private @Nullable Arena mappings;
+        private boolean hasWarnedOfHoles;
 
         OpenFile(Path path, FileChannel channel) {
             this.path = path;
@@ -350,9 +351,10 @@ public final class FileDisk implements Disk {
 
         @Override
         public void punchHole(long position, long length) {
-            if (!Libc.punchHole(path, position, length)) {
+            if (!Libc.punchHole(path, position, length) && !hasWarnedOfHoles) {
+                hasWarnedOfHoles = true;
                 LOG.warn(
-                        "{} keeps the space of its evicted history, since no hole could be punched in it; use ext4 or XFS",
+                        "{} keeps the space of its sealed and evicted history, since no hole could be punched in it; use ext4 or XFS",
                         path);
             }
         }

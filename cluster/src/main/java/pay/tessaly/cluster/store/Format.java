@@ -27,7 +27,8 @@ public enum Format {
     INDEX,
     OUTLINE,
     WITNESSED,
-    ACT;
+    ACT,
+    SEGMENT;
 
     /** A file from a later release. The node refuses to start, and changes nothing. */
     public static final class UnknownVersionException extends RuntimeException {

@@ -27,6 +27,7 @@ final class History implements ShardHistory {
     private final Encoder record = new Encoder();
     private final HistoryTail tail;
     private final HistoryCache cache;
+    private final BlockCache blocks;
     private final EvictedRecords evicted;
     private final KeyHash.Records candidates = this::readIfOf;
 
@@ -58,6 +59,7 @@ final class History implements ShardHistory {
         syncedUpTo = end;
         tail = new HistoryTail(end);
         cache = new HistoryCache(stored);
+        blocks = new BlockCache(stored.segments());
     }
 
     @Override
@@ -120,7 +122,10 @@ final class History implements ShardHistory {
         if (position < stored.outlines().end()) {
             return evicted.read(position);
         }
-        Item item = HistoryFile.next(new Decoder(cache.recordAt(position, writtenEnd())), position);
+        byte[] cached = stored.segments().at(position) != null
+                ? blocks.recordAt(position)
+                : cache.recordAt(position, writtenEnd());
+        Item item = HistoryFile.next(new Decoder(cached), position);
         for (int bytes = USUAL_RECORD_BYTES;
                 item == null && bytes < GROWTH * HistoryFile.MAX_RECORD_BYTES;
                 bytes *= GROWTH) {
@@ -235,6 +240,7 @@ final class History implements ShardHistory {
         syncedUpTo = end;
         tail.dropIfUnread();
         cache.dropIfUnread();
+        blocks.dropIfUnread();
         RecentKeys keys = recent;
         earlier = keys;
         isEarlierIndexed = false;

@@ -1,6 +1,7 @@
 package pay.tessaly.cluster.store;
 
 import java.util.Arrays;
+import pay.tessaly.base.HashRange;
 
 /**
  * Ties each record in a history's file to its cluster, shard and position, by a salt in its checksum. In memory, between
@@ -15,6 +16,15 @@ record HistoryChecksums(long historyId, Plain plain) {
         boolean isEmpty() {
             return from >= upTo;
         }
+    }
+
+    /** For a backup, or a folder that a restore is making. Those belong to no cluster yet. */
+    static HistoryChecksums offline(int shard) {
+        return new HistoryChecksums(offlineId(Storage.folderOf(shard)), Plain.ALL);
+    }
+
+    static long offlineId(String shardFolder) {
+        return HashRange.hash(shardFolder) & Long.MAX_VALUE;
     }
 
     boolean isSalting() {

@@ -2,17 +2,22 @@ package pay.tessaly.cluster.store;
 
 import java.util.Arrays;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Disk;
 
 /**
- * The file of a shard's history, and its index. Every replica has the same records at the same positions, so writing a
+ * The files of a shard's history, and its index. Every replica has the same records at the same positions, so writing a
  * stretch again, from a replay or from a peer, is harmless.
+ *
+ * <p>Records are written to the history's own file, at their positions, and later move to {@linkplain SegmentFolder sealed segments}. A
+ * read takes each from an intact block of a segment if there is one, and otherwise from that file.
  */
 final class HistoryFile {
     static final long START = Format.HISTORY.header().size();
@@ -25,6 +30,7 @@ final class HistoryFile {
 
     private static final Logger LOG = LoggerFactory.getLogger(HistoryFile.class);
     private static final int INDEX_STEP_BYTES = 1 << 20;
+    private static final long NO_DAMAGE = -1;
 
     /** An index that is built from the history gets a run for about so many keys. */
     private static final int KEYS_PER_RUN = 1 << 18;
@@ -36,6 +42,11 @@ final class HistoryFile {
     private final Disk.File file;
     private final KeyIndex index;
     private final Outlines outlines;
+    private final SegmentFolder segments;
+
+    /** Counted before each hole is punched. A read that sees it change may have got zeros for records that had just been sealed. */
+    private final AtomicInteger holes = new AtomicInteger();
+
     private volatile HistoryChecksums checksums;
 
     /** Whether the index was deleted for damage, and has yet to catch up. */
@@ -59,6 +70,7 @@ final class HistoryFile {
         indexName = folder + "/index";
         index = new KeyIndex(disk, filters, indexName, new KeyHash(checksums.historyId(), keyHashBits));
         outlines = new Outlines(disk, folder);
+        segments = new SegmentFolder(disk, folder, checksums);
         file = disk.open(name);
         byte[] start = file.read(0, MAX_RECORD_BYTES);
         if (!Format.HISTORY.readHeader(new Decoder(start), name)) {
@@ -74,12 +86,42 @@ final class HistoryFile {
 
     /** The bytes from where a record starts, with plain checksums that have yet to be checked. */
     byte[] read(long position, int length) {
+        byte[] records;
+        int holesBefore;
+        do {
+            holesBefore = holes.get();
+            records = position < segments.end() ? readAcrossSegments(position, length) : readUnsealed(position, length);
+        } while (holes.get() != holesBefore);
+        return records;
+    }
+
+    private byte[] readAcrossSegments(long position, int length) {
+        Encoder out = new Encoder(length);
+        while (out.size() < length) {
+            long at = position + out.size();
+            Stretch stretch = segments.stretchAt(at);
+            int wanted = (int) Math.min(length - out.size(), stretch.to() - at);
+            byte[] sealed = stretch.records();
+            if (sealed == null) {
+                byte[] unsealed = readUnsealed(at, wanted);
+                out.raw(unsealed, 0, unsealed.length);
+            } else if (stretch.startsRecord(at)) {
+                out.raw(sealed, (int) (at - stretch.from()), wanted);
+            }
+            if (position + out.size() < at + wanted) {
+                break;
+            }
+        }
+        return out.toBytes();
+    }
+
+    private byte[] readUnsealed(long position, int length) {
         // Taken first, since the scrubber may rewrite these records and move on while they are being read.
         HistoryChecksums before = checksums;
         return before.toPlain(file.read(position, length), position);
     }
 
-    /** From anywhere. */
+    /** From anywhere in the history's own file. */
     byte[] readAsStored(long position, int length) {
         return file.read(position, length);
     }
@@ -101,9 +143,52 @@ final class HistoryFile {
         return outlines;
     }
 
-    /** Leaves a hole where the records before this position were. */
+    SegmentFolder segments() {
+        return segments;
+    }
+
+    /** The first position from this one on that is neither sealed nor evicted. */
+    long nextUnsealed(long from) {
+        long position = Math.max(from, outlines.end());
+        for (SegmentId sealed; (sealed = segments.at(position)) != null; ) {
+            position = sealed.to();
+        }
+        return position;
+    }
+
+    /** Gives back the space of the evicted records before this position. */
     void free(long upTo) {
-        file.punchHole(START, upTo - START);
+        segments.deleteUpTo(upTo);
+        punchHole(START, upTo);
+    }
+
+    /** For a segment whose draft is durable. From now on its records are read there, and the history's own file frees them. */
+    void publish(SegmentId sealed) {
+        if (segments.isDamaged(sealed)) {
+            LOG.warn("{} was damaged, and is sealed again", segments.nameOf(sealed));
+            counts.countFound(DamageCounts.Part.HISTORY);
+            counts.countRepaired(DamageCounts.Part.HISTORY);
+        }
+        if (segments.publish(sealed)) {
+            punchHole(sealed.from(), sealed.to());
+        }
+    }
+
+    /** For a segment that has just been read whole. A crash may have come before its hole, or a repair after it. */
+    void freeIfLeft(SegmentId sealed) {
+        if (!segments.isDamaged(sealed)) {
+            punchHole(sealed.from(), sealed.to());
+        }
+    }
+
+    private void punchHole(long from, long to) {
+        holes.incrementAndGet();
+        file.punchHole(from, to - from);
+    }
+
+    /** How far there may be records. */
+    private long size() {
+        return Math.max(file.size(), segments.end());
     }
 
     HistoryChecksums.Plain plain() {
@@ -112,7 +197,7 @@ final class HistoryFile {
 
     /** What {@link #plain} becomes when salting starts. That must be in a checkpoint before it is set. */
     HistoryChecksums.Plain plainSoFar() {
-        return checksums.isSalting() ? plain() : new HistoryChecksums.Plain(START, file.size());
+        return checksums.isSalting() ? plain() : new HistoryChecksums.Plain(START, size());
     }
 
     void setPlain(HistoryChecksums.Plain plain) {
@@ -164,8 +249,25 @@ final class HistoryFile {
      * @throws CorruptException with the start of the damaged stretch
      */
     void requireInsideRecord(long position, long upTo) {
+        long damageStart;
+        int holesBefore;
+        do {
+            holesBefore = holes.get();
+            Stretch stretch = segments.stretchAt(position);
+            if (stretch.records() == null) {
+                damageStart = findDamage(Math.max(outlines.end(), stretch.from()), position, upTo);
+            } else {
+                damageStart = stretch.startsRecord(position) ? position : NO_DAMAGE;
+            }
+        } while (holes.get() != holesBefore);
+        if (damageStart != NO_DAMAGE) {
+            throw corrupt(damageStart);
+        }
+    }
+
+    /** Looks in the history's own file for the last intact record before a position, and no earlier than where one is known to start. */
+    private long findDamage(long first, long position, long upTo) {
         HistoryChecksums now = checksums;
-        long first = outlines.end();
         long damageStart = 0;
         for (long windowEnd = position; damageStart == 0 && windowEnd > first; windowEnd -= STRETCH_BYTES) {
             long from = Math.max(first, windowEnd - STRETCH_BYTES);
@@ -174,19 +276,19 @@ final class HistoryFile {
                 int end = Frames.end(around, at, Math.min(around.length, at + MAX_RECORD_BYTES));
                 if (end != Frames.NONE && now.isIntact(around, at, end, from + at)) {
                     if (from + end > position) {
-                        return;
+                        return NO_DAMAGE;
                     }
                     damageStart = Math.max(damageStart, from + end);
                 }
             }
         }
-        throw corrupt(Math.max(damageStart, first));
+        return Math.max(damageStart, first);
     }
 
     /** Makes the history ready to be read as far as a checkpoint. An index that can't be trusted is built again. */
     void prepare(long end) {
-        if (Math.max(file.size(), outlines.end()) < end) {
-            requireInsideRecord(file.size(), end);
+        if (Math.max(size(), outlines.end()) < end) {
+            requireInsideRecord(size(), end);
         }
         try {
             openIndex(end);

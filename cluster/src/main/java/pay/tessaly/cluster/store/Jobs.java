@@ -63,9 +63,14 @@ final class Jobs {
 
     /** See {@link SyncTurns}. Later jobs wait for it. */
     void syncInTurn(HistoryFile file) {
+        runInTurn(file::sync);
+    }
+
+    /** For a job that writes and syncs about a slice. */
+    void runInTurn(Runnable job) {
         workerInTurn.execute(() -> {
             if (!stopped) {
-                file.sync();
+                job.run();
             }
         });
     }

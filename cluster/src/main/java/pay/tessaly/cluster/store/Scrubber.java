@@ -57,7 +57,13 @@ public final class Scrubber {
     private long check(long from, long upTo) {
         Outlines outlines = file.get().outlines();
         if (from >= outlines.end()) {
-            return from + file.get().records(from, upTo, STEP_BYTES).length;
+            long end = from + file.get().records(from, upTo, STEP_BYTES).length;
+            for (SegmentId sealed = file.get().segments().at(from);
+                    sealed != null && sealed.to() <= end;
+                    sealed = file.get().segments().at(sealed.to())) {
+                file.get().freeIfLeft(sealed);
+            }
+            return end;
         }
         var _ = outlines.fileAt(from);
         return outlines.at(from).to();
@@ -66,8 +72,9 @@ public final class Scrubber {
     private boolean addSalts(long upTo) {
         HistoryFile history = file.get();
         HistoryChecksums.Plain plain = history.plain();
-        if (plain.from() < history.outlines().end()) {
-            history.setPlain(new HistoryChecksums.Plain(history.outlines().end(), plain.upTo()));
+        long unsealed = history.nextUnsealed(plain.from());
+        if (plain.from() < unsealed) {
+            history.setPlain(new HistoryChecksums.Plain(unsealed, plain.upTo()));
         } else if (plain.from() < Math.min(upTo, plain.upTo())) {
             byte[] records = history.records(plain.from(), upTo, REWRITE_STEP_BYTES);
             history.write(plain.from(), records, records.length);

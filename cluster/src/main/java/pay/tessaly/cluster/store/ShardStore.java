@@ -11,6 +11,7 @@ import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Loop;
@@ -44,6 +45,7 @@ public final class ShardStore {
     private final Scrubber scrubber;
     private final FetchedPages fetched;
     private final ColdTier cold;
+    private final Sealer sealer;
     private final List<Runnable> awaitingCheckpoint = new ArrayList<>();
 
     /** Until it is loaded. */
@@ -78,6 +80,7 @@ public final class ShardStore {
         scrubber = new Scrubber(this::file, jobs, storage.damage());
         fetched = new FetchedPages(shard, loop, storage.segments());
         cold = new ColdTier(this::file, jobs, scrubber, fetched);
+        sealer = new Sealer(this::file, jobs, scrubber, storage);
     }
 
     /**
@@ -98,6 +101,7 @@ public final class ShardStore {
         jobs.run(
                 () -> {
                     open(owner, start.plain());
+                    file().segments().deleteAfter(end);
                     Decoder named = Format.COPY_ID.read(storage.disk(), copyIdFile());
                     copyId = named == null ? 0 : named.count();
                     if (known != null && known.part() == CorruptException.Part.INDEX) {
@@ -121,10 +125,14 @@ public final class ShardStore {
                 });
     }
 
-    /** A history that is there stays. Its records are those that a peer will send, and may be the last copy. */
+    /**
+     * A history that is there may be the last copy, so none of it is deleted. Its own file stays, and a peer's records are written over
+     * it. Its segments are set aside, since they would hide those records.
+     */
     private void startEmpty(Owner owner) {
         storage.disk().delete(copyIdFile());
         storage.setAside(shard, "checkpoint");
+        storage.setAside(shard, SegmentFolder.NAME);
         storage.disk().delete(Storage.folderOf(shard) + "/index");
         open(owner, owner.marksFiles() ? new HistoryChecksums.Plain(0, 0) : HistoryChecksums.Plain.ALL);
         file().prepare(HistoryFile.START);
@@ -235,6 +243,9 @@ public final class ShardStore {
             save(snapshot, current.startIndexing(), () -> waiting.forEach(Runnable::run));
         }
         fetched.tick();
+        if (storage.owner().level().atLeast(FeatureLevel.V0_7)) {
+            sealer.tick(checkpointedEnd, history().end());
+        }
         if (mayMerge && !merging) {
             mergeIndex();
         }
@@ -399,6 +410,7 @@ public final class ShardStore {
     }
 
     public void close() {
+        sealer.endTurn();
         jobs.stop(() -> {
             if (stored != null) {
                 stored.close();

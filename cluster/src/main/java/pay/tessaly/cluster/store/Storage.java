@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import pay.tessaly.base.FeatureLevel;
@@ -24,6 +25,9 @@ public final class Storage {
     static final String SET_ASIDE = "set-aside";
 
     private static final String SHARDS = "shards";
+
+    /** For so many loops, one shard at a time seals a segment. That is several times what they write. */
+    private static final int LOOPS_PER_SEALING = 4;
 
     /** Below this, new work is refused, so that open work has room to finish. */
     static final long RESERVE_BYTES = 512L << 20;
@@ -45,6 +49,7 @@ public final class Storage {
     private final Map<Integer, ShardWorker> workers = new ConcurrentHashMap<>();
 
     private final SyncTurns turns = new SyncTurns();
+    private final Semaphore sealingTurns;
     private final LogSummary.Copies summaries;
     private final Executor summaryWriter;
     private volatile LogSummary savedSummary;
@@ -58,6 +63,7 @@ public final class Storage {
         this.node = node;
         this.view = view;
         filters = new FilterMemory(host.disk().spareMemoryBytes());
+        sealingTurns = new Semaphore(Math.ceilDiv(host.loops().size(), LOOPS_PER_SEALING));
         summaries = new LogSummary.Copies(host.disk());
         summaryWriter = host.workers().get();
         LogSummary summary = summaries.read();
@@ -137,6 +143,7 @@ public final class Storage {
                 setAside(shard, "checkpoint");
                 new Outlines(disk(), folderOf(shard)).delete();
                 setAside(shard, "history");
+                setAside(shard, SegmentFolder.NAME);
                 forget(shard);
             } else {
                 Recovery recovery = new Recovery(host.disk(), node, List.of(shard), summary, damage);
@@ -212,6 +219,10 @@ public final class Storage {
 
     HistoryFile openHistory(int shard, HistoryChecksums checksums) {
         return new HistoryFile(disk(), filters, folderOf(shard), checksums, damage, keyHashBits);
+    }
+
+    Semaphore sealingTurns() {
+        return sealingTurns;
     }
 
     StoredSegments segments() {

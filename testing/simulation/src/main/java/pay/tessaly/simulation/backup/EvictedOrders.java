@@ -98,6 +98,8 @@ final class EvictedOrders {
                 && record != null
                 && replica.history().scan(record.position(), item -> !scanned.add(item))
                 && scanned.getFirst().local() == null
+                && machine.disk().list("shards/" + shard + "/segments").stream()
+                        .noneMatch(name -> Long.parseLong(name.split("-", -1)[1]) <= record.position())
                 && !new String(
                                 machine.disk().read("shards/" + shard + "/history", record.position(), (int)
                                         (record.next() - record.position())),

@@ -7,6 +7,7 @@ import pay.tessaly.simulation.fault.Faults;
 import pay.tessaly.simulation.payments.Payments;
 import pay.tessaly.simulation.storage.HistoryDamage;
 import pay.tessaly.simulation.storage.LogDamage;
+import pay.tessaly.simulation.storage.SegmentDamage;
 import pay.tessaly.simulation.storage.WrongFolder;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
@@ -42,6 +43,14 @@ public final class StorageSuites {
                                 time -> threeNodes(time).withLogSegmentBytes((int) time.between(200, 2000)),
                                 StorageSuites::damagedHistories),
                         40),
+                new Suites.Listed(
+                        new Suite(
+                                "damaged-segments",
+                                time -> threeNodes(time).withShards(1, 1).withLogSegmentBytes((int)
+                                        time.between(200, 1000)),
+                                world -> Suites.payments(
+                                        world, 20, new Faults(world, KEEPING_DATA), new SegmentDamage(world))),
+                        30),
                 new Suites.Listed(
                         new Suite(
                                 "damaged-logs",

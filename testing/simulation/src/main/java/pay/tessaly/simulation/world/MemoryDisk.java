@@ -72,7 +72,7 @@ public final class MemoryDisk implements Disk {
 
     /** Damages one file, and returns its name. The few large files are as likely as the many log segments. */
     public String flipBit() {
-        String kind = time.any(List.of("", "history", "checkpoint", "index"));
+        String kind = time.any(List.of("", "history", "segments", "checkpoint", "index"));
         List<String> names = files.keySet().stream()
                 .filter(name -> name.endsWith(kind) || name.contains(kind + '/'))
                 .toList();
@@ -85,6 +85,11 @@ public final class MemoryDisk implements Disk {
     public boolean damage(String name, long position, byte[] bytes) {
         MemoryFile file = files.get(name);
         return file != null && file.damage((int) position, bytes);
+    }
+
+    /** The file is gone, as after a repair of the file system. */
+    public void lose(String name) {
+        files.remove(name);
     }
 
     /** Whether a file that is in use still holds damage. */
@@ -169,7 +174,10 @@ public final class MemoryDisk implements Disk {
     @Override
     public void rename(String from, String to) {
         step();
-        files.put(to, Objects.requireNonNull(files.remove(from)));
+        List<String> inside = List.copyOf(files.subMap(from + '/', from + '0').keySet());
+        for (String name : inside.isEmpty() ? List.of(from) : inside) {
+            files.put(to + name.substring(from.length()), Objects.requireNonNull(files.remove(name)));
+        }
         waitForDevice();
     }
 
@@ -243,7 +251,8 @@ public final class MemoryDisk implements Disk {
         public void punchHole(long position, long length) {
             int zeros = (int) Math.min(length, size() - position);
             if (zeros > 0) {
-                write(position, new byte[zeros], zeros);
+                file.punchHole((int) position, zeros);
+                step();
             }
         }
 

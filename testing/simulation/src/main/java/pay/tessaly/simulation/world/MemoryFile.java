@@ -46,6 +46,9 @@ final class MemoryFile {
     /** The damaged bytes that no synced write has covered since. */
     private BitSet damaged = new BitSet();
 
+    /** These bytes are on no sector, so they can't be damaged. */
+    private BitSet holes = new BitSet();
+
     int size() {
         return live.size;
     }
@@ -62,6 +65,14 @@ final class MemoryFile {
 
     void write(long position, byte[] bytes, int length) {
         change(new Change((int) position, Arrays.copyOf(bytes, length)));
+        holes.clear((int) position, (int) position + length);
+    }
+
+    void punchHole(int position, int length) {
+        if (holes.nextClearBit(position) < position + length) {
+            write(position, new byte[length], length);
+            holes.set(position, position + length);
+        }
     }
 
     void truncate(long size) {
@@ -104,12 +115,20 @@ final class MemoryFile {
         }
         unsynced.clear();
         live = durable.copy();
+        keepOnlyEmptyHoles();
+    }
+
+    private void keepOnlyEmptyHoles() {
+        for (int at = holes.nextSetBit(0); at >= 0; at = holes.nextSetBit(at + 1)) {
+            holes.set(at, at < live.size && live.bytes[at] == 0);
+        }
     }
 
     void flipBit(Timeline time) {
         int stored = Math.min(live.size, durable.size);
         if (stored > 0) {
-            int position = time.random().nextInt(stored);
+            int position = holes.nextClearBit(time.random().nextInt(stored));
+            position = position < stored ? position : holes.previousClearBit(stored - 1);
             byte bit = (byte) (1 << time.random().nextInt(Byte.SIZE));
             live.bytes[position] ^= bit;
             durable.bytes[position] ^= bit;
@@ -119,7 +138,8 @@ final class MemoryFile {
 
     /** Puts these bytes in place of stored ones. Returns false if the file doesn't have that stretch yet. */
     boolean damage(int position, byte[] bytes) {
-        if (position + bytes.length > Math.min(live.size, durable.size)) {
+        if (position + bytes.length > Math.min(live.size, durable.size)
+                || (bytes.length > 0 && holes.nextClearBit(position) >= position + bytes.length)) {
             return false;
         }
         for (int at = 0; at < bytes.length; at++) {
@@ -142,6 +162,8 @@ final class MemoryFile {
         copy.live = durable.copy();
         copy.durable = durable.copy();
         copy.damaged = (BitSet) damaged.clone();
+        copy.holes = (BitSet) holes.clone();
+        copy.keepOnlyEmptyHoles();
         return copy;
     }
 }

@@ -1,0 +1,108 @@
+package pay.tessaly.cluster.store;
+
+import java.util.List;
+import java.util.concurrent.Semaphore;
+import java.util.function.Supplier;
+
+/**
+ * Turns one replica's old history into {@linkplain SegmentFile sealed segments}, oldest first, and so also converts the history of an
+ * earlier release. A segment ends with the first record that reaches the next multiple of the segment size, so all replicas make the same
+ * files without a word between them. Its records leave the history's own file only once it is durable, so a crash at any point leaves
+ * them in one place or both.
+ *
+ * <p>It mends segments in the same way. The {@link Scrubber} has a peer's records written to the history's own file, where reads find
+ * what a damaged block lacks, and the segment is then sealed again.
+ *
+ * <p>It is used on the replica's loop, and does its work on the shard's worker.
+ */
+final class Sealer {
+    /** As the archive cuts a history. */
+    private static final int SEGMENTS_PER_LOG_SEGMENT = 4;
+
+    private static final int LEAST_SEGMENT_BYTES = 1 << 10;
+    private static final int LEAST_BLOCKS = 4;
+
+    /** The end of a history is read often, by the outbox, reconciliation and clients. So this much of it stays uncompressed. */
+    private static final int UNSEALED_LOG_SEGMENTS = 2;
+
+    private final Supplier<HistoryFile> file;
+    private final Jobs jobs;
+    private final Scrubber scrubber;
+
+    /** The node's shards share them, so that converting them all takes only a part of its cores and disk. */
+    private final Semaphore turns;
+
+    private final int segmentBytes;
+    private final long unsealedBytes;
+
+    /** Everything before this is sealed or evicted. */
+    private long sealedUpTo = HistoryFile.START;
+
+    private boolean hasTurn;
+
+    Sealer(Supplier<HistoryFile> file, Jobs jobs, Scrubber scrubber, Storage storage) {
+        this.file = file;
+        this.jobs = jobs;
+        this.scrubber = scrubber;
+        turns = storage.sealingTurns();
+        int logSegmentBytes = storage.wal().segmentBytes();
+        segmentBytes = Math.max(LEAST_SEGMENT_BYTES, logSegmentBytes / SEGMENTS_PER_LOG_SEGMENT);
+        unsealedBytes = (long) UNSEALED_LOG_SEGMENTS * logSegmentBytes;
+    }
+
+    /** Starts on one segment, if one is due. */
+    void tick(long checkpointedEnd, long historyEnd) {
+        if (hasTurn || !scrubber.damaged().isEmpty()) {
+            return;
+        }
+        SegmentFolder segments = file.get().segments();
+        SegmentId damaged = segments.anyDamaged();
+        if (damaged != null) {
+            seal(damaged.from(), damaged.to(), damaged.to());
+            return;
+        }
+        sealedUpTo = file.get().nextUnsealed(sealedUpTo);
+        long from = sealedUpTo;
+        long reach = (from / segmentBytes + 1) * segmentBytes;
+        List<SegmentId> next = segments.from(from, 1);
+        long gapEnd = next.isEmpty() ? Long.MAX_VALUE : next.getFirst().from();
+        // A gap may be a lost segment, which mustn't wait for the history to grow.
+        if (Math.min(reach, gapEnd) <= checkpointedEnd && (!next.isEmpty() || reach <= historyEnd - unsealedBytes)) {
+            seal(from, Math.min(reach, gapEnd), Math.min(checkpointedEnd, gapEnd));
+        }
+    }
+
+    /** @param upTo the end of a record, no earlier than {@code reach} */
+    private void seal(long from, long reach, long upTo) {
+        hasTurn = turns.tryAcquire();
+        if (hasTurn) {
+            jobs.attempt(() -> compress(from, reach, upTo), this::save, damage -> {
+                scrubber.report(damage);
+                endTurn();
+            });
+        }
+    }
+
+    private SegmentDraft.Finished compress(long from, long reach, long upTo) {
+        SegmentDraft draft = new SegmentDraft(from, Math.min(SegmentDraft.BLOCK_BYTES, segmentBytes / LEAST_BLOCKS));
+        while (draft.to() < reach) {
+            draft.add(file.get().records(draft.to(), upTo, HistoryFile.MAX_RECORD_BYTES), reach);
+        }
+        return draft.finish();
+    }
+
+    private void save(SegmentDraft.Finished sealed) {
+        SegmentId id = sealed.id();
+        SegmentFolder segments = file.get().segments();
+        jobs.runInTurn(() -> segments.writeDraft(id, sealed.parts()));
+        jobs.run(() -> file.get().publish(id), this::endTurn);
+    }
+
+    /** Also for a replica that closes, since its jobs then never end. */
+    void endTurn() {
+        if (hasTurn) {
+            hasTurn = false;
+            turns.release();
+        }
+    }
+}

@@ -1,0 +1,91 @@
+package pay.tessaly.cluster.store;
+
+import java.security.MessageDigest;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import pay.tessaly.base.BigEndian;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Invariant;
+import pay.tessaly.base.Sha256;
+
+/** Makes a {@link SegmentFile} from records that come in their order. The same records always give the same file. */
+final class SegmentDraft {
+    /** A read expands a whole block, and larger ones compress better: see journal/segments.md. */
+    static final int BLOCK_BYTES = 8 << 10;
+
+    /** The file is kept in parts of about this size, since the collector pauses sooner for very large arrays. */
+    private static final int PART_BYTES = 256 << 10;
+
+    /** A file, in parts. */
+    record Finished(SegmentId id, List<byte[]> parts) {}
+
+    private final long from;
+    private final int blockBytes;
+    private final MessageDigest digest = Sha256.newDigest();
+    private final Encoder filling = new Encoder();
+    private final Encoder table = new Encoder();
+    private final List<byte[]> blocks = new ArrayList<>();
+    private long to;
+
+    SegmentDraft(long from, int blockBytes) {
+        this.from = from;
+        this.blockBytes = blockBytes;
+        to = from;
+        digest.update(new Encoder().number(from).toBytes());
+    }
+
+    /** Where the next record goes. */
+    long to() {
+        return to;
+    }
+
+    /** Takes whole records with plain checksums, up to the first that reaches a position. */
+    void add(byte[] records, long reach) {
+        for (int at = 0, end; at < records.length && to < reach; at = end) {
+            end = Frames.end(records, at, records.length);
+            filling.raw(records, at, end - at);
+            to += end - at;
+            if (filling.size() >= blockBytes) {
+                endBlock();
+            }
+        }
+    }
+
+    private void endBlock() {
+        byte[] records = filling.toBytes();
+        byte[] compressed = SegmentBlocks.compress(records);
+        // The uncompressed copy is about to be freed on every replica, so a fault in this code would lose the records.
+        Invariant.check(
+                Arrays.equals(SegmentBlocks.expand(compressed, 0, compressed.length, records.length), records),
+                "a block expands to the records that it was made from");
+        digest.update(records);
+        Encoder payload = new Encoder(compressed.length + 2 * Long.BYTES)
+                .number(to - records.length - from)
+                .number(records.length)
+                .raw(compressed, 0, compressed.length);
+        blocks.add(new Encoder(payload.size() + Long.BYTES).checked(payload).toBytes());
+        table.number(records.length).number(blocks.getLast().length);
+        filling.clear();
+    }
+
+    Finished finish() {
+        if (filling.size() > 0) {
+            endBlock();
+        }
+        SegmentId id = new SegmentId(from, to, BigEndian.getLong(digest.digest(), 0));
+        Encoder part = SegmentFile.header().checked(table, ~id.salt());
+        Invariant.check(part.size() <= SegmentFile.TABLE_BYTES, "a segment has few blocks");
+        List<byte[]> parts = new ArrayList<>();
+        for (byte[] block : blocks) {
+            if (part.size() >= PART_BYTES) {
+                parts.add(part.toBytes());
+                part.clear();
+            }
+            Frames.toggle(block, 0, id.salt());
+            part.raw(block, 0, block.length);
+        }
+        parts.add(part.toBytes());
+        return new Finished(id, parts);
+    }
+}
