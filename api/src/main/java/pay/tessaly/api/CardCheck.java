@@ -34,6 +34,11 @@ public record CardCheck(Exchange exchange) {
         }
     }
 
+    /** False if no check would refuse it, wherever it stands. */
+    public static boolean needsCheck(String text) {
+        return CardNumbers.mayOccurIn(text);
+    }
+
     /** Whether a command with this name must first find it saved. The log keeps even a command that is turned down. */
     public static boolean isSuspect(String name) {
         return CardNumbers.occursIn(name);

@@ -74,7 +74,7 @@ final class CardNumbers {
      * @param bare those that count in this place too
      */
     static boolean occursInRarerForm(String written, BareNumbers... bare) {
-        if (written.length() < MIN_DIGITS || !hasEnoughDigits(written)) {
+        if (!mayOccurIn(written)) {
             return false;
         }
         String text = StandardIds.mask(plain(written));
@@ -97,10 +97,10 @@ final class CardNumbers {
     }
 
     private static boolean occursIn(String written, boolean isToken) {
-        if (written.length() < MIN_DIGITS || !hasEnoughDigits(written)) {
+        if (!mayOccurIn(written)) {
             return false;
         }
-        String text = Ids.isValid(written) ? written : plain(written);
+        String text = plain(written);
         return hasCheckDigit(text) && search(StandardIds.mask(text), isToken);
     }
 
@@ -161,7 +161,12 @@ final class CardNumbers {
         });
     }
 
-    /** Nearly every checkout's ids and texts end here. An escape's letters part no digits. */
+    /** A quick test that nearly every checkout's ids and texts fail, which spares them the patterns. */
+    static boolean mayOccurIn(String text) {
+        return text.length() >= MIN_DIGITS && hasEnoughDigits(text);
+    }
+
+    /** An escape's letters part no digits. */
     private static boolean hasEnoughDigits(String text) {
         int digits = 0;
         int escapeEnd = 0;
@@ -183,6 +188,9 @@ final class CardNumbers {
 
     /** With the digits of any script in ASCII, and one kind of space and of dash. */
     private static String plain(String text) {
+        if (Ids.isValid(text)) {
+            return text;
+        }
         StringBuilder plain = new StringBuilder();
         SPACE.matcher(text).replaceAll(" ").codePoints().forEach(point -> {
             if (Character.isDigit(point)) {

@@ -63,12 +63,13 @@ final class LegFields {
 
     /** A gift card's own number would make an account of its own, and be kept for ever. */
     static void requireNoCardNumber(Order order, CardCheck cards) {
-        order.legs().stream()
-                .map(Order.Leg::seller)
-                .filter(Party::isPlatform)
-                .forEach(party -> cards.newlyChecked("platform", Party.nameOf(party)));
-        for (int leg = 0; order.hasFunding() && leg < order.legCount(); leg++) {
-            for (Funding.Share share : order.legs().get(leg).funding().shares()) {
+        List<Order.Leg> legs = order.legs();
+        for (int leg = 0; leg < legs.size(); leg++) {
+            String party = legs.get(leg).seller();
+            if (Party.isPlatform(party)) {
+                cards.newlyChecked("platform", Party.nameOf(party));
+            }
+            for (Funding.Share share : legs.get(leg).funding().shares()) {
                 cards.text("a source in legs[" + leg + "].funding", share.source());
             }
         }

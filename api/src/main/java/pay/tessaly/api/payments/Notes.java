@@ -48,6 +48,9 @@ final class Notes {
     static void requireNoCardNumber(Metadata metadata, CardCheck cards) {
         metadata.forEach((name, value) -> {
             cards.text("metadata", name);
+            if (!CardCheck.needsCheck(value)) {
+                return;
+            }
             if (MAY_BE_TYPED.matcher(name).find()) {
                 cards.note("metadata." + name, value);
             } else {
