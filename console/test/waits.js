@@ -46,6 +46,16 @@ export function waitTests() {
     await see("No checkout is waiting");
   });
 
+  test("wait: a declined checkout waits for another card, and then shows both attempts", async () => {
+    await sell("second-card", { payment_method: "tok_decline", retry_until: new Date(Date.now() + 3_600_000) });
+    await visit("checkouts/second-card");
+    await see("Waiting for another card");
+    await api("PUT", "/v1/checkouts/second-card/attempts/2?wait=60", { payment_method: "tok_second" });
+    await page.getByRole("row", { name: /^1 Declined tok_decline/ }).waitFor();
+    await page.getByRole("row", { name: /^2 Authorized tok_second/ }).waitFor();
+    await see("posted to the ledger");
+  });
+
   test("wait: a cancel during the gateway's outage is shown as saved, and then as done", async () => {
     const openers = { "cut-whole": "Cancel", "cut-leg": "Cancel leg" };
     await Promise.all(Object.keys(openers).map(hold));

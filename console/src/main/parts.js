@@ -12,7 +12,7 @@ const STATES = {
   good: "completed captured succeeded paid healthy balanced current active resolved serving",
   warn: "held degraded unknown open compensating returned catching_up waiting_for_peers loading",
   bad: "declined failed failed_later down no_leader unbalanced halted",
-  busy: "pending requires_action capturing authorized running canceling draining moving",
+  busy: "pending requires_action requires_payment_method capturing authorized running canceling draining moving",
   plain: "",
 };
 

@@ -59,6 +59,7 @@
  * @property {Record<string, string>} [metadata]
  * @property {string} capture
  * @property {{url: string, expires_at: string}} [action]
+ * @property {{number: number, status: string, gateway: string, payment_method?: string, decline_code?: string}[]} [attempts]
  * @property {number} total
  * @property {boolean} [per_leg]
  * @property {Leg[]} legs

@@ -31,7 +31,7 @@ function why({ id, waiting, action }) {
   return (
     waiting &&
     notice(
-      ["gateway_call", "capture_request", "shopper"].includes(waiting.cause) ? "busy" : "warn",
+      ["gateway_call", "capture_request", "shopper", "payment_method"].includes(waiting.cause) ? "busy" : "warn",
       `${CAUSES[waiting.cause]} · for ${duration(waiting.for_ms)}`,
       action
         ? [
@@ -95,6 +95,21 @@ function legs(checkout, refunds) {
     ],
   ]);
 }
+
+/** @type {(checkout: Timeline) => Child} */
+const attempts = (checkout) =>
+  checkout.attempts &&
+  section(
+    "Payment attempts",
+    null,
+    table(checkout.attempts, [
+      ["Attempt", ({ number }) => String(number)],
+      ["Status", ({ status }) => badge(status)],
+      ["Payment method", ({ payment_method }) => payment_method && code(payment_method)],
+      ["Gateway", ({ gateway }) => name(gateway)],
+      ["Decline code", ({ decline_code }) => decline_code && code(decline_code), "wide"],
+    ]),
+  );
 
 /** @param {Entry[]} entries */
 function postings(entries) {
@@ -188,7 +203,7 @@ export async function checkoutPage({ id, query }) {
       waitingRefunds(checkout, list.refunds),
     ),
     section("Legs", null, legs(checkout, list.refunds)),
-    h("div", {}, refundsSection(checkout, list), funds),
+    h("div", {}, attempts(checkout), refundsSection(checkout, list), funds),
     h(
       "div.columns",
       {},
@@ -198,7 +213,7 @@ export async function checkoutPage({ id, query }) {
         null,
         facts({
           Shopper: h("a", { href: url`#/checkouts?find=${checkout.shopper}` }, checkout.shopper),
-          "Payment method": checkout.payment_method && code(checkout.payment_method),
+          "Payment method": !checkout.attempts && checkout.payment_method && code(checkout.payment_method),
           Gateway: checkout.gateway && name(checkout.gateway),
           "Failed over from": checkout.abandoned_gateways.length > 0 && [
             checkout.abandoned_gateways.join(", "),

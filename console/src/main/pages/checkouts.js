@@ -36,6 +36,7 @@ export const CAUSES = {
   ledger: "Waiting for the ledger",
   shopper: "Waiting for the shopper",
   capture_request: "Waiting to be captured",
+  payment_method: "Waiting for another card",
 };
 
 const AGES = { "10 s": "10", "1 min": "60", "10 min": "600", "1 h": "3600" };

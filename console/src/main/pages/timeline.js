@@ -79,7 +79,7 @@ function call(
       failed_late ? badge("failed_later") : status !== "succeeded" && badge(state, tone),
     ],
     progress && doing(progress),
-    attempt > 1 && `Attempt ${attempt}. The ${attempt === 2 ? "earlier one" : "earlier ones"} moved no money.`,
+    attempt > 1 && `Try ${attempt}. The ${attempt === 2 ? "earlier one" : "earlier ones"} moved no money.`,
     gateway_operation ? code(gateway_operation) : ["Reference ", code(reference)],
   );
 }

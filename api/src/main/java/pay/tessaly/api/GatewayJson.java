@@ -10,7 +10,6 @@ import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.recovery.LaterGateways;
-import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.PaymentMethod;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Entry;
@@ -65,12 +64,12 @@ public final class GatewayJson {
         return entry;
     }
 
-    static void writeMethods(Order order, GatewayRoster roster, JsonBuffer json) {
-        if (!order.paymentMethods().isEmpty()) {
+    static void writeMethods(List<PaymentMethod> methods, GatewayRoster roster, JsonBuffer json) {
+        if (!methods.isEmpty()) {
             Json.objects(
                     json,
                     METHODS,
-                    order.paymentMethods(),
+                    methods,
                     method -> json.writeStringProperty(GATEWAY, roster.nameAt(method.place()))
                             .writeStringProperty("token", method.token()));
         }

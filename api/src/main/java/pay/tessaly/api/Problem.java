@@ -96,44 +96,45 @@ public final class Problem extends RuntimeException {
         return new Problem(504, "outcome_unknown", "the request may have been saved; send it again");
     }
 
+    public static Problem conflict(String code, String detail) {
+        return new Problem(409, code, detail);
+    }
+
     public static Problem of(Verdict verdict) {
         return switch (verdict) {
             case NOT_FOUND -> notFound("there is no such resource");
-            case ID_REUSED -> new Problem(409, "id_reused", "this id was used for a different request");
+            case ID_REUSED -> conflict("id_reused", "this id was used for a different request");
+            case ATTEMPT_NOT_DUE ->
+                conflict(
+                        "attempt_not_due",
+                        "an attempt needs the status requires_payment_method, the next number, and a retry_until that hasn't passed; read the checkout");
             case ALREADY_COMPLETED ->
-                new Problem(409, "already_completed", "the checkout's completion is decided; refund it instead");
-            case ALREADY_COMPENSATED ->
-                new Problem(409, "already_compensated", "the checkout's compensation is decided");
+                conflict("already_completed", "the checkout's completion is decided; refund it instead");
+            case ALREADY_COMPENSATED -> conflict("already_compensated", "the checkout's compensation is decided");
             case NOT_COMPLETED ->
-                new Problem(409, "checkout_not_completed", "nothing of this checkout is sold; cancel it, or wait");
+                conflict("checkout_not_completed", "nothing of this checkout is sold; cancel it, or wait");
             case CAPTURED_PER_LEG ->
-                new Problem(
-                        409,
+                conflict(
                         "captured_per_leg",
                         "one of its legs was captured or canceled alone; end each of the others likewise");
             case CAPTURED_WHOLE ->
-                new Problem(
-                        409,
+                conflict(
                         "captured_whole",
                         "the checkout is automatic, or was captured as a whole; refund a leg instead");
             case LEG_ALREADY_CAPTURED ->
-                new Problem(
-                        409,
+                conflict(
                         "leg_already_captured",
                         "the leg has its one capture, which can't be changed or added to; refund it instead");
             case REPEAT_OR_SECOND_PARCEL ->
-                new Problem(
-                        409,
+                conflict(
                         "leg_already_captured",
                         "the leg has its one capture, for this very amount. If you are repeating that call, it is saved, so read the checkout."
                                 + " A second parcel can't be charged. Give each capture an id");
             case LEG_ALREADY_CANCELED ->
-                new Problem(409, "leg_already_canceled", "the leg was canceled, or its hold has expired");
+                conflict("leg_already_canceled", "the leg was canceled, or its hold has expired");
             case MORE_REMAINS ->
-                new Problem(
-                        409,
-                        "more_remains",
-                        "nothing was refunded, since more remains than the request allows; look again");
+                conflict(
+                        "more_remains", "nothing was refunded, since more remains than the request allows; look again");
             case EXCEEDS_LEG ->
                 invalid("amount, fee and tax", "must each be at most the leg's, and the amount at least fee plus tax");
             case EXCEEDS_FEE -> new Problem(422, "exceeds_fee", "fee is more than is left of the leg's fee");
@@ -143,42 +144,35 @@ public final class Problem extends RuntimeException {
                         422,
                         "exceeds_chargeback",
                         "fee, tax and platform_share add up to more than the seller still bears of this chargeback");
-            case ALREADY_ALLOCATED ->
-                new Problem(409, "already_allocated", "the chargeback was allocated with other amounts");
+            case ALREADY_ALLOCATED -> conflict("already_allocated", "the chargeback was allocated with other amounts");
             case SELLER_NOT_IN_CHECKOUT -> invalid("seller or platform", "has no leg in this checkout");
             case BAD_CURSOR -> invalid("after", "is not a cursor that this cluster gave out");
-            case TOO_MANY_OPEN -> new Problem(409, "too_many_open", "too many of these are open; end some first");
+            case TOO_MANY_OPEN -> conflict("too_many_open", "too many of these are open; end some first");
             case NEVER_MADE ->
-                new Problem(
-                        409,
+                conflict(
                         "never_made",
                         "the gateway didn't make this before the restore, and new ones wait for `tpay recover --resume`");
             case NOT_SHOWN ->
-                new Problem(
-                        409,
+                conflict(
                         "not_shown",
                         "the gateway doesn't show this, but promises no bounds; have an operator look before it is made anew");
             case PARTS_UNKNOWN ->
-                new Problem(
-                        409,
+                conflict(
                         "parts_unknown",
                         "the restore lost what this full refund took; send each refund of its first answer as a single one, with its id and amount, and then send this again");
             case ORDER_UNKNOWN ->
-                new Problem(
-                        409,
+                conflict(
                         "order_unknown",
                         "the restore lost whether this came before a win of its dispute; give `disputed`, the amount that was still disputed when it was first made");
             case AWAITS_GATEWAY -> unavailable("the checkout's outcome waits for the gateway; send this again");
             case HOLD_IN_DOUBT ->
-                new Problem(
-                        409,
+                conflict(
                         "hold_in_doubt",
                         "a restore may have lost a cancel or timeout of this checkout; cancel what had ended, and then confirm the checkout");
             case EXCEEDS_HELD ->
-                new Problem(409, "exceeds_held", "the amount is more than platform:tax holds in this currency");
+                conflict("exceeds_held", "the amount is more than platform:tax holds in this currency");
             case GATEWAY_RETIRED ->
-                new Problem(
-                        409,
+                conflict(
                         "gateway_retired",
                         "the gateway that this needs is retired; an admin must set it to draining first, or to active for a new order");
             case JUST_UPGRADED -> unavailable("this node has yet to hear of the cluster's upgrade; send it again");

@@ -25,12 +25,12 @@ public final class Views {
     private Views() {}
 
     private static void checkoutWithToken(Checkout checkout, GatewayRoster roster, JsonBuffer json) {
-        checkoutWithoutToken(checkout, roster, json);
+        checkout(checkout, roster, true, json);
         Text token = checkout.order().paymentMethodText();
         if (!token.isEmpty()) {
             json.writeStringProperty("payment_method", token);
         }
-        GatewayJson.writeMethods(checkout.order(), roster, json);
+        GatewayJson.writeMethods(checkout.order().paymentMethods(), roster, json);
     }
 
     /** A payment token can be charged again, so a support key isn't shown it. Whoever has a challenge's link can answer it. */
@@ -62,9 +62,16 @@ public final class Views {
     }
 
     public static void checkoutWithoutToken(Checkout checkout, GatewayRoster roster, JsonBuffer json) {
+        checkout(checkout, roster, false, json);
+    }
+
+    private static void checkout(Checkout checkout, GatewayRoster roster, boolean showsTokens, JsonBuffer json) {
         Order order = checkout.order();
         String status = switch (HiddenUndoing.shownPhase(checkout)) {
-            case AUTHORIZING -> checkout.awaitsShopper() ? "requires_action" : "pending";
+            case AUTHORIZING ->
+                checkout.awaitsShopper()
+                        ? "requires_action"
+                        : checkout.awaitsMethod() ? "requires_payment_method" : "pending";
             case HELD, CAPTURING, POSTING, RELEASING -> "authorized";
             case COMPLETED -> "completed";
             case UNDOING -> "compensating";
@@ -105,13 +112,14 @@ public final class Views {
             json.writeBooleanProperty("per_leg", true);
         }
         NoteViews.checkout(checkout, json);
-        if (checkout.awaitsCaptureRequest()) {
+        if (checkout.awaitsCaptureRequest() && !checkout.awaitsMethod()) {
             json.writeStringProperty("hold_expires_at", Json.time(checkout.timesOutAtMs()));
         }
         if (Restoration.isHoldInDoubt(checkout)) {
             json.writeBooleanProperty("hold_in_doubt", true);
         }
         ThreeDSecureJson.write(checkout, json);
+        AttemptsJson.write(checkout, roster, showsTokens, json);
         if (checkout.isFinal()) {
             json.writeStringProperty("finished_at", Json.timeText(checkout.changedAtMs()));
         }

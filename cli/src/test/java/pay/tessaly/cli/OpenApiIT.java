@@ -10,6 +10,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -92,6 +93,8 @@ class OpenApiIT {
                 manual authorized
                 cancel compensated canceled
                 reuse 409
+                declined requires_payment_method
+                attempt completed
                 refund fee 50
                 payout paid
                 payable 449999999900
@@ -148,11 +151,15 @@ class OpenApiIT {
         FirstAnswers calls = new FirstAnswers(node);
         String found = "";
         SoftAssertions softly = new SoftAssertions();
+        String tomorrow = Instant.now().plus(Duration.ofDays(1)).toString();
         for (String line : Files.readAllLines(resource("api-tour.txt"))) {
             if (line.startsWith("await ")) {
                 found = await(line.split(" ")[1], line.split(" ")[2]);
             } else if (!line.isEmpty() && !line.startsWith("#")) {
-                called.add(check(line.replace("FOUND", found).replace("SELF", url), calls, softly));
+                called.add(check(
+                        line.replace("FOUND", found).replace("SELF", url).replace("TOMORROW", tomorrow),
+                        calls,
+                        softly));
             }
         }
         softly.assertThat(called).as("the calls in api-tour.txt").containsAll(OpenApi.described());

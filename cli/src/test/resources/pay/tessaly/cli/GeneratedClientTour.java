@@ -3,6 +3,7 @@ import generated.ApiException;
 import generated.api.LedgerApi;
 import generated.api.OperationsApi;
 import generated.api.PaymentsApi;
+import generated.model.AttemptRequest;
 import generated.model.Capture;
 import generated.model.Checkout;
 import generated.model.Money;
@@ -10,6 +11,7 @@ import generated.model.Order;
 import generated.model.OrderLeg;
 import generated.model.RefundRequest;
 import java.math.BigDecimal;
+import java.time.OffsetDateTime;
 
 /** Run by OpenApiIT beside the sources that openapi-generator wrote. It prints what it sees. */
 public final class GeneratedClientTour {
@@ -40,6 +42,16 @@ public final class GeneratedClientTour {
         } catch (ApiException reused) {
             System.out.println("reuse " + reused.getCode());
         }
+
+        Order retried = new Order()
+                .shopper("u-1")
+                .currency("gbp")
+                .paymentMethod("tok_decline")
+                .retryUntil(OffsetDateTime.now().plusHours(1))
+                .addLegsItem(new OrderLeg().seller("other").amount(5L));
+        System.out.println("declined " + payments.createCheckout("gen-3", retried, WAIT, null, era, null).getStatus());
+        AttemptRequest card = new AttemptRequest().paymentMethod("tok_visa");
+        System.out.println("attempt " + payments.createAttempt("gen-3", 2, card, WAIT, null, null).getStatus());
 
         RefundRequest half = new RefundRequest().seller("gen").amount(AMOUNT / 2);
         System.out.println("refund fee " + payments.createRefund("gen-1", "r", half, WAIT, era, null).getFee());

@@ -34,10 +34,13 @@ public record Checkout(
         @Nullable String declineCode,
         @JsonSetter(nulls = Nulls.AS_EMPTY) long refunded,
         @JsonSetter(nulls = Nulls.AS_EMPTY) long chargedBack,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> metadata) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> metadata,
+        @Nullable Instant retryUntil,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Attempt> attempts) {
     public enum Status {
         PENDING,
         REQUIRES_ACTION,
+        REQUIRES_PAYMENT_METHOD,
         AUTHORIZED,
         COMPLETED,
         COMPENSATING,
@@ -50,6 +53,18 @@ public record Checkout(
         static Action of(@JsonProperty("url") String url, @JsonProperty("expires_at") Instant expiresAt) {
             return new Action(BrowserUrls.parse(url), expiresAt);
         }
+    }
+
+    /** @param number from 1, which is the order's own */
+    public record Attempt(
+            int number,
+            String status,
+            String gateway,
+            @Nullable String declineCode) {}
+
+    /** The number for {@link Tessaly#createAttempt}. Put it in the payment form, so that two tabs send the same one. */
+    public int nextAttempt() {
+        return attempts.size() + 1;
     }
 
     /** @param name a seller, or the name of a platform leg */

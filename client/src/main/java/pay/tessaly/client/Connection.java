@@ -117,7 +117,11 @@ public final class Connection implements AutoCloseable {
                 wait,
                 "",
                 answer -> wait.isOverAt(answer.path("status").asString(""))
-                        || (method.equals("PUT") && answer.has("action")));
+                        || (method.equals("PUT") && needsShopper(answer)));
+    }
+
+    private static boolean needsShopper(JsonNode answer) {
+        return answer.has("action") || answer.path("status").asString("").equals("requires_payment_method");
     }
 
     /**
@@ -158,9 +162,9 @@ public final class Connection implements AutoCloseable {
         while (!isOver.test(latest) && until(endNanos).toMillis() > 0) {
             Duration left = until(endNanos).plusMillis(1);
             hold = min(left, MAX_HOLD);
-            // A shopper can't act on a challenge until the create has returned it.
+            // A shopper can't act on a challenge or a decline until the create has returned it.
             boolean mayBeChallenged = method.equals("PUT")
-                    && latest.has("three_d_secure")
+                    && (latest.has("three_d_secure") || latest.has("retry_until"))
                     && latest.path("status").asString("").equals("pending");
             String query = mayBeChallenged ? Wait.queryUntilAction(hold) : wait.query(hold) + subject;
             try {

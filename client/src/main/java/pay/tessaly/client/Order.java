@@ -31,7 +31,8 @@ public record Order(
         @JsonProperty("three_d_secure") @JsonInclude(Include.NON_NULL) @Nullable
         ThreeDSecure threeDSecure,
 
-        @JsonInclude(Include.NON_EMPTY) List<PaymentMethod> paymentMethods) {
+        @JsonInclude(Include.NON_EMPTY) List<PaymentMethod> paymentMethods,
+        @JsonInclude(Include.NON_NULL) @Nullable Instant retryUntil) {
     public static final long DEFAULT_TIMEOUT_S = 900;
 
     /** One seller's part or one of the platform's, in minor units. The amount is gross and includes the tax, and the seller earns it less fee and tax. */
@@ -105,13 +106,37 @@ public record Order(
         paymentMethods = List.copyOf(paymentMethods);
     }
 
+    /** One that ends at its first decline. */
+    public Order(
+            String shopper,
+            String currency,
+            String paymentMethod,
+            List<Leg> legs,
+            Capture capture,
+            long timeoutS,
+            Map<String, String> metadata,
+            @Nullable ThreeDSecure threeDSecure,
+            List<PaymentMethod> paymentMethods) {
+        this(shopper, currency, paymentMethod, legs, capture, timeoutS, metadata, threeDSecure, paymentMethods, null);
+    }
+
     public Order(String shopper, String currency, String paymentMethod, List<Leg> legs) {
-        this(shopper, currency, paymentMethod, legs, Capture.AUTOMATIC, DEFAULT_TIMEOUT_S, Map.of(), null, List.of());
+        this(
+                shopper,
+                currency,
+                paymentMethod,
+                legs,
+                Capture.AUTOMATIC,
+                DEFAULT_TIMEOUT_S,
+                Map.of(),
+                null,
+                List.of(),
+                null);
     }
 
     /** It goes to the first of these gateways that is healthy, and fails over to a later one. */
     public Order(String shopper, String currency, List<PaymentMethod> paymentMethods, List<Leg> legs) {
-        this(shopper, currency, "", legs, Capture.AUTOMATIC, DEFAULT_TIMEOUT_S, Map.of(), null, paymentMethods);
+        this(shopper, currency, "", legs, Capture.AUTOMATIC, DEFAULT_TIMEOUT_S, Map.of(), null, paymentMethods, null);
     }
 
     /** The checkout stays authorized until it is captured or canceled. */
@@ -125,7 +150,8 @@ public record Order(
                 timeoutS,
                 metadata,
                 threeDSecure,
-                paymentMethods);
+                paymentMethods,
+                retryUntil);
     }
 
     /** The checkout is compensated if its captures aren't all confirmed by then. */
@@ -139,13 +165,38 @@ public record Order(
                 timeout.toSeconds(),
                 metadata,
                 threeDSecure,
-                paymentMethods);
+                paymentMethods,
+                retryUntil);
+    }
+
+    /** Until this time, a decline leaves the checkout waiting for {@link Tessaly#createAttempt}. Save it, since a repeat must have the same. */
+    public Order withRetryUntil(Instant deadline) {
+        return new Order(
+                shopper,
+                currency,
+                paymentMethod,
+                legs,
+                capture,
+                timeoutS,
+                metadata,
+                threeDSecure,
+                paymentMethods,
+                deadline);
     }
 
     /** Your own labels: up to 20, with 2,048 bytes in all. */
     public Order withMetadata(Map<String, String> labels) {
         return new Order(
-                shopper, currency, paymentMethod, legs, capture, timeoutS, labels, threeDSecure, paymentMethods);
+                shopper,
+                currency,
+                paymentMethod,
+                legs,
+                capture,
+                timeoutS,
+                labels,
+                threeDSecure,
+                paymentMethods,
+                retryUntil);
     }
 
     /** The gateway may challenge the shopper, who then comes back to this URL. */
@@ -158,7 +209,17 @@ public record Order(
     }
 
     private Order with(ThreeDSecure allowed) {
-        return new Order(shopper, currency, paymentMethod, legs, capture, timeoutS, metadata, allowed, paymentMethods);
+        return new Order(
+                shopper,
+                currency,
+                paymentMethod,
+                legs,
+                capture,
+                timeoutS,
+                metadata,
+                allowed,
+                paymentMethods,
+                retryUntil);
     }
 
     public String toJson() {

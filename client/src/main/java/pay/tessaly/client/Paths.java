@@ -16,6 +16,11 @@ public final class Paths {
         return path("/v1/checkouts/{}/legs/{}", checkout, seller);
     }
 
+    /** What follows a checkout's path. */
+    public static String attempt(int number) {
+        return "/attempts/" + number;
+    }
+
     public static String refund(String checkout, String id) {
         return path("/v1/checkouts/{}/refunds/{}", checkout, id);
     }

@@ -59,6 +59,33 @@ public final class Tessaly implements AutoCloseable {
         return call("POST", Paths.checkout(id), "/resume", "", wait, Checkout.class);
     }
 
+    /**
+     * Tries another card after a decline. The wait ends at the next decline or challenge too.
+     *
+     * @param number see {@link Checkout#nextAttempt}. If another card has taken it, the code is {@code id_reused}
+     */
+    public Checkout createAttempt(String checkout, int number, String paymentMethod, Wait wait)
+            throws TessalyException, InterruptedException {
+        return attempt(checkout, number, Map.of("payment_method", paymentMethod), wait);
+    }
+
+    /** It goes to the first of these gateways that is healthy, and fails over to a later one. */
+    public Checkout createAttempt(String checkout, int number, List<Order.PaymentMethod> paymentMethods, Wait wait)
+            throws TessalyException, InterruptedException {
+        return attempt(checkout, number, Map.of("payment_methods", paymentMethods), wait);
+    }
+
+    private Checkout attempt(String checkout, int number, Map<String, ?> body, Wait wait)
+            throws TessalyException, InterruptedException {
+        return call(
+                "PUT",
+                Paths.checkout(checkout),
+                Paths.attempt(number),
+                JSON.writeValueAsString(body),
+                wait,
+                Checkout.class);
+    }
+
     public Checkout captureCheckout(String id, Wait wait) throws TessalyException, InterruptedException {
         return call("POST", Paths.checkout(id), "/capture", "", wait, Checkout.class);
     }

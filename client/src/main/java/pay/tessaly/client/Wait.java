@@ -8,7 +8,8 @@ public record Wait(Duration limit, boolean endsWhenAuthorized) {
     /** Returns as soon as the request is saved. */
     public static final Wait NONE = untilFinal(Duration.ZERO);
 
-    private static final Set<String> OPEN = Set.of("pending", "requires_action", "authorized", "compensating");
+    private static final Set<String> OPEN =
+            Set.of("pending", "requires_action", "requires_payment_method", "authorized", "compensating");
 
     public Wait {
         if (limit.isNegative()) {
@@ -28,7 +29,7 @@ public record Wait(Duration limit, boolean endsWhenAuthorized) {
 
     public boolean isOverAt(String status) {
         return endsWhenAuthorized
-                ? !status.equals("pending") && !status.equals("requires_action")
+                ? status.equals("authorized") || status.equals("compensating") || !OPEN.contains(status)
                 : !OPEN.contains(status);
     }
 

@@ -30,6 +30,7 @@ import pay.tessaly.api.openapi.OpenApi;
 import pay.tessaly.api.operations.ClusterRoutes;
 import pay.tessaly.api.operations.IntakeRoutes;
 import pay.tessaly.api.operations.NodeRoutes;
+import pay.tessaly.api.payments.AttemptRoute;
 import pay.tessaly.api.payments.CallbackRoute;
 import pay.tessaly.api.payments.EraRoutes;
 import pay.tessaly.api.payments.FullRefundCall;
@@ -60,6 +61,7 @@ final class Routes {
         ResentPayments resent = new ResentPayments(gateways::on);
         List<Route> routes = new ArrayList<>(PaymentRoutes.all(resent));
         routes.addAll(LegRoutes.ALL);
+        routes.add(AttemptRoute.ROUTE);
         CallbackSecrets callbackSecrets = new CallbackSecrets(config.webhookSecret(), config.seal());
         routes.add(new CallbackRoute(callbackSecrets).route());
         routes.add(callbackSecrets.route());

@@ -30,7 +30,8 @@ enum Cause {
             + "for what the lost cluster did. If there is no trace, it waits for `tpay recover --resume`."),
     LEDGER("The gateway's work is done, and the ledger has yet to acknowledge the entries."),
     CAPTURE_REQUEST("The funds are held until the caller captures or cancels this manual checkout."),
-    SHOPPER("The shopper has yet to finish 3-D Secure. If they don't in time, the authorization is voided.");
+    SHOPPER("The shopper has yet to finish 3-D Secure. If they don't in time, the authorization is voided."),
+    PAYMENT_METHOD("The card was declined, and the shop may send another until the order's retry_until.");
 
     private static final long OVERDUE_MS = 5000;
 

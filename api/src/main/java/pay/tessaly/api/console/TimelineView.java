@@ -21,6 +21,7 @@ import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutSteps;
 import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.checkout.PaymentAttempts;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Step;
@@ -32,16 +33,18 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         Views.checkoutFor(exchange).accept(checkout, json);
         json.writeNumberProperty("total", checkout.order().grossTotal());
         if (!checkout.isFinal()) {
-            Cause.of(
-                            inspection.calls(),
-                            ageMs(checkout.waitingSinceMs()),
-                            checkout.awaitsShopper()
-                                    ? Cause.SHOPPER
-                                    : checkout.isIdle()
-                                            ? Cause.CAPTURE_REQUEST
-                                            : isHeldBack(checkout) ? Cause.RESTORE : Cause.LEDGER)
+            Cause.of(inspection.calls(), ageMs(checkout.waitingSinceMs()), causeWithoutCalls(checkout))
                     .show(ageMs(checkout.waitingSinceMs()), inspection.calls(), exchange.placement(), json);
         }
+    }
+
+    private Cause causeWithoutCalls(Checkout checkout) {
+        if (checkout.isIdle()) {
+            return checkout.awaitsShopper()
+                    ? Cause.SHOPPER
+                    : checkout.awaitsMethod() ? Cause.PAYMENT_METHOD : Cause.CAPTURE_REQUEST;
+        }
+        return isHeldBack(checkout) ? Cause.RESTORE : Cause.LEDGER;
     }
 
     /** For a checkout whose leader has none of its calls under way. */
@@ -97,6 +100,7 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         CheckoutSteps steps = checkout.steps();
         Order order = checkout.order();
         json.writeArrayPropertyStart("operations");
+        declinedAttempts(json);
         operation(json, failed, Kind.AUTHORIZATION, "", order.cardTotal(), steps.authorization());
         for (int leg = 0; leg < order.legs().size(); leg++) {
             operation(json, failed, Kind.CAPTURE, checkout.sold(leg), steps.capture(leg));
@@ -108,6 +112,25 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         json.writeEndArray();
     }
 
+    private void declinedAttempts(JsonBuffer json) {
+        Checkout checkout = inspection.checkout();
+        int number = 1;
+        for (PaymentAttempts.Declined each : checkout.steps().declinedAttempts()) {
+            var ref =
+                    new OperationRef(Kind.AUTHORIZATION, checkout.key(), PaymentAttempts.partOf(number++), each.keys());
+            json.writeStartObject()
+                    .writeStringProperty("kind", Json.name(ref.kind()))
+                    .writeNumberProperty("amount", checkout.order().cardTotal())
+                    .writeNumberProperty("attempt", ref.attempt())
+                    .writeStringProperty(
+                            "reference", new References(exchange.placement().clusterName()).reference(ref))
+                    .writeStringProperty("status", "declined")
+                    .writeStringProperty("gateway_operation", each.operation());
+            Json.optional(json, "decline_code", each.declineCode());
+            json.writeEndObject();
+        }
+    }
+
     private void operation(JsonBuffer json, LateFailures failed, Kind kind, Order.Leg leg, Step step) {
         operation(json, failed, kind, leg.seller(), leg.card() - step.withheld(), step);
     }
@@ -116,7 +139,9 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         if (step.isUnused() || step.isWaived()) {
             return;
         }
-        var ref = new OperationRef(kind, inspection.checkout().key(), seller, step.attempt());
+        var ref = kind == Kind.AUTHORIZATION
+                ? inspection.checkout().steps().authorizationRef()
+                : new OperationRef(kind, inspection.checkout().key(), seller, step.attempt());
         json.writeStartObject().writeStringProperty("kind", Json.name(kind));
         FundingJson.party(seller, json);
         json.writeNumberProperty("amount", amount)

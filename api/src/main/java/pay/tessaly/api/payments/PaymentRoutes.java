@@ -3,6 +3,7 @@ package pay.tessaly.api.payments;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import pay.tessaly.api.AttemptsJson;
 import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
@@ -49,6 +50,7 @@ public final class PaymentRoutes {
             "timeout_s",
             "capture",
             "metadata",
+            AttemptsJson.RETRY_UNTIL,
             ThreeDSecureJson.FIELD);
 
     private static final String CHECKOUT = "/v1/checkouts/{id}";
@@ -119,9 +121,12 @@ public final class PaymentRoutes {
         if (!body.has("payment_method") && methods.isEmpty() && plain.needsCard()) {
             throw body.invalid("payment_method", "is missing, and is needed unless funding pays every leg whole");
         }
+        long retryUntilMs =
+                AttemptsJson.retryUntilMs(body, exchange.reactor().loop().wallMs());
         boolean allowsChallenge = body.has(ThreeDSecureJson.FIELD);
-        Order order = (allowsChallenge ? plain.with(ThreeDSecureJson.read(body)) : plain).withMethods(methods);
-        if (allowsChallenge) {
+        Order order =
+                (allowsChallenge ? plain.with(ThreeDSecureJson.read(body)) : plain).withMethods(methods, retryUntilMs);
+        if (allowsChallenge || retryUntilMs != 0) {
             call.stopAtChallenge();
         }
         exchange.requireLevel(order.since());

@@ -96,7 +96,7 @@ final class SagaCall<S extends Saga> {
         return shard.kind().equals(ShardKinds.CHECKOUT) && !Saga.hasOwner(key) ? asked : Query.Until.FINAL;
     }
 
-    /** The shopper can't act until this call has answered, so its wait ends at a challenge too. */
+    /** The shopper can't act until this call has answered, so its wait ends at a challenge, and at a decline that another card may follow. */
     void stopAtChallenge() {
         stopsAtChallenge = true;
     }

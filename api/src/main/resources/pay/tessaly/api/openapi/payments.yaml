@@ -25,6 +25,14 @@ calls:
     description: The gateway is asked at once how the challenge went. It is safe at any time, and only saves waiting.
     query: [wait, until]
     answers: {200: Checkout, 202: Checkout}
+  PUT /v1/checkouts/{id}/attempts/{number}:
+    operationId: createAttempt
+    summary: Try another payment method after a decline
+    description: The order is attempt 1. The next number is taken only while the status is `requires_payment_method`, and otherwise gets 409 `attempt_not_due`. A number that another payment method has taken gets 409 `id_reused`.
+    query: [wait, until]
+    path: {number: {type: integer, minimum: 2, maximum: 10}}
+    body: AttemptRequest
+    answers: {200: Checkout, 202: Checkout}
   GET /v1/era:
     operationId: getEra
     summary: The era that a new payment must name in `Tpay-Era`
@@ -111,6 +119,27 @@ schemas:
       capture: {$ref: Capture}
       metadata: {$ref: Metadata}
       payment_methods: {type: array, minItems: 1, maxItems: 8, items: {$ref: PaymentMethod}, description: "In place of payment_method, in the order of preference."}
+      retry_until: {$ref: RetryUntil}
+  RetryUntil:
+    type: string
+    format: date-time
+    description: Until this time, a decline leaves the checkout waiting for another payment method. It may be 30 days ahead.
+  AttemptRequest:
+    type: object
+    description: It has one of the two, as an order does.
+    properties:
+      payment_method: {type: string, minLength: 1, maxLength: 255}
+      payment_methods: {type: array, minItems: 1, maxItems: 8, items: {$ref: PaymentMethod}}
+  Attempt:
+    type: object
+    required: [number, status, gateway]
+    properties:
+      number: {type: integer}
+      status: {type: string, enum: [pending, authorized, declined]}
+      decline_code: {$ref: DeclineCode}
+      gateway: {type: string}
+      payment_method: {type: string, description: "Left out wherever the checkout's is, and if a restore has lost it."}
+      payment_methods: {type: array, items: {$ref: PaymentMethod}}
   ThreeDSecure:
     type: object
     description: Lets the gateway challenge the shopper. Without it, a card that needs a challenge is declined.
@@ -145,7 +174,7 @@ schemas:
       payable_on_release: {type: boolean, description: "The seller's share is pending until it is released."}
   CheckoutStatus:
     type: string
-    enum: [pending, requires_action, authorized, completed, compensating, compensated]
+    enum: [pending, requires_action, requires_payment_method, authorized, completed, compensating, compensated]
     description: Final are `completed` (captured and posted) and `compensated` (no money is held or taken).
   Checkout:
     type: object
@@ -172,6 +201,8 @@ schemas:
       created_at: {$ref: Time}
       three_d_secure: {$ref: ThreeDSecure}
       action: {$ref: ShopperAction}
+      retry_until: {$ref: RetryUntil}
+      attempts: {type: array, items: {$ref: Attempt}, description: "Present with retry_until. The first is the order's own."}
       hold_expires_at:
         type: string
         format: date-time

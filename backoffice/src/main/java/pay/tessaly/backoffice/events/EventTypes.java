@@ -8,6 +8,7 @@ import pay.tessaly.money.saga.Stored;
 /** The types of event, and the kinds of record that give them. */
 public final class EventTypes {
     public static final String AUTHORIZED = "checkout.authorized";
+    public static final String DECLINED = "checkout.requires_payment_method";
     public static final String ADJUSTED = "adjustment.posted";
     public static final String RUN_FINISHED = "run.finished";
     public static final String HOLD_PLACED = "hold.placed";
@@ -43,7 +44,7 @@ public final class EventTypes {
             .toList();
 
     public static final List<String> ALL = Stream.concat(
-                    BEFORE_0_7.stream(), Stream.of(HOLD_PLACED, HOLD_RELEASED, AUDITED))
+                    BEFORE_0_7.stream(), Stream.of(HOLD_PLACED, HOLD_RELEASED, AUDITED, DECLINED))
             .toList();
 
     private EventTypes() {}
@@ -56,7 +57,7 @@ public final class EventTypes {
     /** Whether a kind of record can give this type. A reader that wants none of a kind's types needn't read its values. */
     static boolean canGive(int kind, String type) {
         return switch (type) {
-            case "checkout.requires_action", "checkout.authenticated" -> kind == Stored.CHALLENGE_STEP;
+            case "checkout.requires_action", "checkout.authenticated", DECLINED -> kind == Stored.CHALLENGE_STEP;
             case AUTHORIZED -> kind == Stored.NEW_HOLD;
             case "checkout.completed", "checkout.compensated" -> kind == Stored.CHECKOUT;
             case "leg.captured", "leg.declined", "leg.canceled" -> kind == Stored.ENDED_LEG;

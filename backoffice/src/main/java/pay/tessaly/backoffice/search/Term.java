@@ -58,6 +58,7 @@ public record Term(Field field, String text) implements Encodable {
                 action.accept(Field.SHOPPER, checkout.order().shopperText());
                 CheckoutSteps steps = checkout.steps();
                 offer(steps.authorization(), action);
+                steps.declinedAttempts().forEach(each -> action.accept(Field.OPERATION, Text.of(each.operation())));
                 Challenge challenge = checkout.challenge();
                 if (challenge != null) {
                     action.accept(Field.OPERATION, Text.of(challenge.operation()));

@@ -4,9 +4,9 @@ import static pay.tessaly.cli.remote.Remote.fields;
 
 import java.net.URI;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.regex.Matcher;
@@ -60,18 +60,8 @@ public final class CheckoutCommands extends PaymentCommand {
         @Option(names = "--currency", required = true, paramLabel = "CODE", description = "Such as USD.")
         private String currency;
 
-        @Option(
-                names = "--token",
-                paramLabel = "TOKEN",
-                description =
-                        "The gateway's token for the card, unless --funding pays for everything. The simulated gateway takes any.")
-        private String token = "";
-
-        @Option(
-                names = "--token-at",
-                paramLabel = "GATEWAY=TOKEN",
-                description = "In place of --token. Repeat it for each gateway, in the order of preference.")
-        private Map<String, String> tokens = new LinkedHashMap<>();
+        @Mixin
+        private TokenOptions card;
 
         @Option(
                 names = "--leg",
@@ -117,6 +107,13 @@ public final class CheckoutCommands extends PaymentCommand {
                 description = "How long that shopper has. Default: 600.")
         private @Nullable Long challengeTimeoutS;
 
+        @Option(
+                names = "--retry-until",
+                paramLabel = "TIME",
+                description =
+                        "Until a time such as 2027-02-01T09:30:00Z, a decline leaves it waiting for `checkout retry`.")
+        private @Nullable Instant retryUntil;
+
         private Order withChallenge(Order order) {
             if (returnUrl == null) {
                 if (challengeTimeoutS != null) {
@@ -130,19 +127,17 @@ public final class CheckoutCommands extends PaymentCommand {
         }
 
         Order order() {
-            List<Order.PaymentMethod> methods = tokens.entrySet().stream()
-                    .map(each -> new Order.PaymentMethod(each.getKey(), each.getValue()))
-                    .toList();
             Order order = new Order(
                     shopper,
                     currency,
-                    token,
+                    card.token(),
                     funding.addTo(PayableTerms.apply(payable, legs)),
                     Order.Capture.AUTOMATIC,
                     timeoutS,
                     metadata,
                     null,
-                    methods);
+                    card.methods(),
+                    retryUntil);
             return withChallenge(manual ? order.withManualCapture() : order);
         }
     }
@@ -173,12 +168,29 @@ public final class CheckoutCommands extends PaymentCommand {
     @Command(description = "Go on with a checkout whose shopper is back from 3-D Secure.")
     void resume(@Parameters(paramLabel = "ID", description = ID) String id, @Mixin Patience patience)
             throws InterruptedException {
+        goOn("POST", id, "/resume", "", patience);
+    }
+
+    @Command(
+            description = "Try another card for a declined checkout that has --retry-until.",
+            footer = {"", "Example: tpay checkout retry order-1 2 --token tok_other"})
+    void retry(
+            @Parameters(paramLabel = "ID", description = ID) String id,
+            @Parameters(paramLabel = "NUMBER", description = "The attempt's. The order itself is 1.") int number,
+            @Mixin TokenOptions card,
+            @Mixin Patience patience)
+            throws InterruptedException {
+        goOn("PUT", id, Paths.attempt(number), card.toJson(), patience);
+    }
+
+    private void goOn(String method, String id, String action, String body, Patience patience)
+            throws InterruptedException {
         String path = Paths.checkout(id);
         if (remote().get(path).path("capture").asString("").equals("manual")) {
             Wait wait = Wait.untilAuthorized(patience.afterWrite().limit());
-            expect(remote().callAndWait("POST", path, "/resume", "", wait), "authorized", "completed");
+            expect(remote().callAndWait(method, path, action, body, wait), "authorized", "completed");
         } else {
-            expect(remote().callAndWait("POST", path, "/resume", "", patience.afterWrite()), "completed");
+            expect(remote().callAndWait(method, path, action, body, patience.afterWrite()), "completed");
         }
     }
 

@@ -87,6 +87,14 @@ abstract class PaymentCommand extends RemoteCommand {
             throw CommandFailure.unsettled("send the shopper to %s, and then run `tpay checkout resume %s`"
                     .formatted(answer.at("/action/url").asString(), id));
         }
+        if (status.equals("requires_payment_method")) {
+            throw new CommandFailure(
+                    "the card was declined. Until %s, `tpay checkout retry %s %d --token TOKEN` tries another"
+                            .formatted(
+                                    answer.path("retry_until").asString(),
+                                    id,
+                                    answer.path("attempts").size() + 1));
+        }
         if (!Wait.NONE.isOverAt(status)) {
             throw CommandFailure.unsettled(
                     id + " is saved, and still " + status + ". Run the same command to wait more");

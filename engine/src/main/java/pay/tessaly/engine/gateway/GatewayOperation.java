@@ -9,6 +9,7 @@ import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonFields;
 import pay.tessaly.engine.json.JsonValue;
+import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.HoldTerms;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.Trace;
@@ -185,6 +186,13 @@ public record GatewayOperation(String id, JsonFields fields, GatewayNumber gatew
     /** For an authorization that a search of {@link EveryGateway} has found. */
     public boolean isHoldFor(Order order) {
         return isFor(order.cardTotal(), order.currency()) && !isOnAnotherCard(HoldTerms.of(order, gateway));
+    }
+
+    /** The same, for the checkout's latest payment attempt. A restore may have lost its cards. */
+    public boolean isHoldFor(Checkout checkout) {
+        return checkout.steps().tender().isLost()
+                ? isFor(checkout.order().cardTotal(), checkout.order().currency())
+                : isHoldFor(checkout.steps().attempted());
     }
 
     public boolean isFor(long askedAmount, String askedCurrency) {

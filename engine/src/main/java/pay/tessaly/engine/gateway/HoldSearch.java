@@ -7,42 +7,50 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.CheckoutSteps;
+import pay.tessaly.money.checkout.PaymentAttempts;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
 
-/** Asks one gateway for one checkout's holds, and releases each but the one that the checkout has committed. */
+/** Asks one gateway for the holds of one of a checkout's payment attempts, and releases each but the one that the checkout has committed. */
 final class HoldSearch {
     private final CallDispatcher dispatcher;
     final GatewayScheduler scheduler;
+    private final int attemptNumber;
     private final List<String> releasedBefore;
     private final Map<String, SpareHold> found = new LinkedHashMap<>(0);
 
     /** The keys of the attempts up to this one are closed. */
     private int closedUpTo;
 
-    HoldSearch(CallDispatcher dispatcher, GatewayScheduler scheduler, List<String> releasedBefore) {
+    HoldSearch(CallDispatcher dispatcher, GatewayScheduler scheduler, int attemptNumber, List<String> releasedBefore) {
+        this.attemptNumber = attemptNumber;
         this.scheduler = scheduler;
         this.dispatcher = dispatcher;
         this.releasedBefore = releasedBefore;
     }
 
-    /** Whether the checkout has left this gateway, so that every hold there is spare. */
+    /** Whether the checkout has left this gateway or this attempt, so that every hold that is found is spare. */
     boolean isAbandonedBy(Checkout checkout) {
-        return dispatcher.gateways().of(checkout).place() != scheduler.place();
+        return dispatcher.gateways().of(checkout).place() != scheduler.place()
+                || attemptNumber < checkout.steps().attemptCount();
     }
 
     GatewayCall authorizationOf(Checkout checkout) {
-        return checkout.steps()
-                .authorization()
-                .call(
-                        OperationRef.Kind.AUTHORIZATION,
-                        checkout.key(),
-                        "",
-                        GatewayNumber.of(scheduler.place() + 1),
-                        checkout.order().cardTotal(),
-                        checkout.order().currency(),
-                        "");
+        CheckoutSteps steps = checkout.steps();
+        int keys = attemptNumber < steps.attemptCount()
+                ? steps.declinedAttempts().get(attemptNumber - 1).keys()
+                : steps.authorization().attempt();
+        return new GatewayCall(
+                new OperationRef(
+                        OperationRef.Kind.AUTHORIZATION, checkout.key(), PaymentAttempts.partOf(attemptNumber), keys),
+                GatewayNumber.of(scheduler.place() + 1),
+                steps.authorization().sinceMs(),
+                checkout.order().cardTotal(),
+                checkout.order().currency(),
+                "",
+                GatewayCall.PLAIN);
     }
 
     /** @param ifNoneIsLeft gets the answer, unless it says nothing or shows a spare hold that has yet to be released */
@@ -57,7 +65,8 @@ final class HoldSearch {
     void closeKeys(Checkout checkout, Runnable ifNoneIsLeft) {
         GatewayCall last = authorizationOf(checkout);
         int attempt = Math.min(closedUpTo + 1, last.ref().attempt());
-        var ref = new OperationRef(OperationRef.Kind.AUTHORIZATION, checkout.key(), "", attempt);
+        var ref = new OperationRef(
+                OperationRef.Kind.AUTHORIZATION, checkout.key(), last.ref().part(), attempt);
         var call = new GatewayCall(ref, last.gateway(), 0, last.amount(), last.currency(), "", last.detail());
 
         scheduler.gateway().closeKey(call, reader(checkout, _ -> {

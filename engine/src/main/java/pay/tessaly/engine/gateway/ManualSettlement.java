@@ -143,7 +143,7 @@ public record ManualSettlement(OperationRef ref, String operation) implements En
 
     private @Nullable Step stepIn(CheckoutSteps steps, int leg) {
         return switch (ref.kind()) {
-            case AUTHORIZATION -> steps.authorization();
+            case AUTHORIZATION -> ref.part().equals(steps.attemptPart()) ? steps.authorization() : null;
             case VOID -> steps.voiding();
             case CAPTURE -> leg < 0 ? null : steps.capture(leg);
             case REVERSAL -> leg < 0 ? null : steps.reversal(leg);

@@ -79,6 +79,7 @@ final class SpareHold {
     private boolean mayHaveEarlyCaptures(Checkout checkout) {
         return !checkout.order().manualCapture()
                 && !checkout.order().mayFailOver()
+                && !checkout.order().allowsAttempts()
                 && dispatcher.gateways().of(checkout).place() == scheduler.place();
     }
 

@@ -1,19 +1,22 @@
 package pay.tessaly.engine.gateway;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import pay.tessaly.base.Evicted;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.LaterSearches;
 import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.checkout.PaymentAttempts;
 import pay.tessaly.money.part.PartTag;
+import pay.tessaly.money.saga.GatewaySet;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Outcome;
@@ -39,11 +42,14 @@ public final class SpareHolds {
     private static final int LATER_FIRST_EVERY = 10;
     private static final long WAKE_BELOW_BACKLOG_MS = 100;
 
-    /** One checkout's, by the place of each gateway that it has been at. */
+    /** A gateway that one of a checkout's payment attempts has been at. */
+    private record Spot(int attempt, int place) {}
+
+    /** One checkout's. */
     private static final class Watch {
         final long sinceMs;
         final List<String> releasedBefore;
-        final Map<Integer, HoldWatch> byPlace = new TreeMap<>();
+        final Map<Spot, HoldWatch> byPlace = new LinkedHashMap<>();
 
         /** Until the checkout is first read. */
         long firstDueMs;
@@ -57,7 +63,7 @@ public final class SpareHolds {
         boolean canGoOn(long nowMs, IntPredicate hasRoom) {
             return byPlace.values().stream().noneMatch(each -> each.isDue(nowMs))
                     || byPlace.entrySet().stream()
-                            .anyMatch(each -> each.getValue().isDue(nowMs) && hasRoom.test(each.getKey()));
+                            .anyMatch(each -> each.getValue().isDue(nowMs) && hasRoom.test(each.getKey().place));
         }
 
         /** One that is over is due at once, to be ended. */
@@ -97,6 +103,7 @@ public final class SpareHolds {
         String id = hold.ref().owner();
         if (orchestrator.find(id) instanceof Checkout checkout
                 && (!checkout.abandoned().isEmpty()
+                        || !hold.ref().part().equals(checkout.steps().attemptPart())
                         || (!checkout.steps().authorization().isOpen()
                                 && !checkout.steps().authorization().operation().equals(hold.operation())))) {
             watches.remove(id);
@@ -182,13 +189,15 @@ public final class SpareHolds {
             watch.firstDueMs = nowMs + HoldWatch.MIN_PAUSE_MS;
             return;
         }
-        Gateways gateways = dispatcher.gateways();
-        checkout.abandoned().with(gateways.of(checkout).place()).places().forEach(place -> {
-            GatewayScheduler gateway = gateways.at(place);
+        spotsOf(checkout).forEach(spot -> {
+            int place = spot.place;
+            GatewayScheduler gateway = dispatcher.gateways().at(place);
             HoldWatch there = watch.byPlace.computeIfAbsent(
-                    place,
+                    spot,
                     _ -> new HoldWatch(
-                            dispatcher, new HoldSearch(dispatcher, gateway, watch.releasedBefore), watch.sinceMs));
+                            dispatcher,
+                            new HoldSearch(dispatcher, gateway, spot.attempt, watch.releasedBefore),
+                            spot.attempt == 1 ? watch.sinceMs : nowMs));
             if (there.isDue(nowMs) && hasRoom(place, asked) && there.visit(checkout, isLater, nowMs)) {
                 asked.merge(place, 1, Integer::sum);
             }
@@ -197,6 +206,23 @@ public final class SpareHolds {
             watch.firstDueMs = nowMs + HoldWatch.MIN_PAUSE_MS;
             end(id, watch, isLater);
         }
+    }
+
+    private List<Spot> spotsOf(Checkout checkout) {
+        List<GatewaySet> byAttempt = new ArrayList<>();
+        for (PaymentAttempts.Declined each : checkout.steps().declinedAttempts()) {
+            byAttempt.add(each.abandoned()
+                    .with(dispatcher
+                            .gateways()
+                            .of(each.gateway(), checkout.key())
+                            .place()));
+        }
+        byAttempt.add(
+                checkout.abandoned().with(dispatcher.gateways().of(checkout).place()));
+        return IntStream.range(0, byAttempt.size())
+                .boxed()
+                .flatMap(index -> byAttempt.get(index).places().mapToObj(place -> new Spot(index + 1, place)))
+                .toList();
     }
 
     /** The later searches are set first, so that no crash leaves a checkout with neither. */

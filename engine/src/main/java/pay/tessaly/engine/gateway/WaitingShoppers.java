@@ -19,7 +19,6 @@ import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Challenges;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
-import pay.tessaly.money.checkout.HoldTerms;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.saga.Command;
@@ -358,7 +357,7 @@ public final class WaitingShoppers {
         }
         Order order = checkout.order();
         OperationRef ref = Challenges.authorizationOf(checkout);
-        var holding = new GatewayCall.Holding("", HoldTerms.of(order, checkout.gateway()));
+        var holding = new GatewayCall.Holding("", checkout.steps().holdTermsAt(checkout.gateway()));
         return new Wait(
                 new GatewayCall(ref, checkout.gateway(), 0, order.cardTotal(), order.currency(), "", holding),
                 challenge);

@@ -102,7 +102,12 @@ final class CheckoutExpiry {
     /** One whose shopper still has time is only asked about. One whose shopper has none is asked about first. */
     private void fellDue(Checkout idle) {
         Challenge challenge = idle.challenge();
-        if (challenge == null || expired.contains(idle.key()) || voiding.contains(idle.key())) {
+        if (idle.awaitsMethod()) {
+            // It has nothing to void, so it needs no call to be spare.
+            if (!mustWait.test(idle.key())) {
+                expire(idle.key());
+            }
+        } else if (challenge == null || expired.contains(idle.key()) || voiding.contains(idle.key())) {
             expired.add(idle.key());
         } else if (challenge.hasExpired(loop.wallMs())) {
             shoppers.of(idle).lookLast(idle.key(), () -> giveUp(idle.key()));

@@ -37,7 +37,9 @@ import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.LaterSearches;
 import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.checkout.Order;
 import pay.tessaly.money.checkout.OwedSale;
+import pay.tessaly.money.checkout.PaymentAttempts;
 import pay.tessaly.money.checkout.PaymentMethod;
 import pay.tessaly.money.checkout.RestorationCommand;
 import pay.tessaly.money.checkout.SpareOperation;
@@ -164,6 +166,9 @@ public final class CheckoutLeader extends SagaLeader {
         if (command instanceof CheckoutCommand.Signal || command instanceof CheckoutCommand.CancelLeg) {
             showUndoingBeforeResume(Objects.requireNonNull(Subjects.of(command)));
         }
+        if (command instanceof CheckoutCommand.Attempt asked) {
+            return admitAttempt(asked);
+        }
         return command instanceof CheckoutCommand.Submit submit
                 ? admitCheckout(submit)
                 : Decision.commitUnless(admitOther(command));
@@ -200,17 +205,9 @@ public final class CheckoutLeader extends SagaLeader {
             context.history().enclose(submit.id());
             return Decision.COMMIT;
         }
-        OrderPlacement.Choice choice = placement.admit(submit.id(), submit.order(), orchestrator.level());
+        OrderPlacement.Choice choice = place(submit.id(), submit.order());
         if (choice.refusal() != null) {
             return new Decision.AnswerNow(choice.refusal());
-        }
-        int newest = choice.place();
-        for (PaymentMethod method : submit.order().paymentMethods()) {
-            newest = Math.max(newest, method.place());
-        }
-        Answer tooNew = screen.refusalIfUnarchived(newest);
-        if (tooNew != null) {
-            return new Decision.AnswerNow(tooNew);
         }
         boolean isUsual = submit.order().paymentMethods().isEmpty()
                 && choice.place()
@@ -222,6 +219,33 @@ public final class CheckoutLeader extends SagaLeader {
         steps.admitted(submit.id());
         tracer().checkoutAdmitted(submit.id());
         return new Decision.CommitInstead(placed.asProvedNew(orchestrator.level()));
+    }
+
+    private OrderPlacement.Choice place(String id, Order order) {
+        OrderPlacement.Choice choice = placement.admit(id, order, orchestrator.level());
+        if (choice.refusal() != null) {
+            return choice;
+        }
+        int newest = choice.place();
+        for (PaymentMethod method : order.paymentMethods()) {
+            newest = Math.max(newest, method.place());
+        }
+        Answer tooNew = screen.refusalIfUnarchived(newest);
+        return tooNew == null ? choice : new OrderPlacement.Choice(choice.place(), tooNew);
+    }
+
+    /** It is placed like a new order. One that isn't next now has no gateway, so it commits with none and can't start. */
+    private Decision admitAttempt(CheckoutCommand.Attempt asked) {
+        GatewayNumber gateway = GatewayNumber.BY_HASH;
+        if (orchestrator.find(asked.id()) instanceof Checkout checkout && PaymentAttempts.isNext(checkout, asked)) {
+            OrderPlacement.Choice choice = place(asked.id(), checkout.order().paidWith(asked.tender()));
+            if (choice.refusal() != null) {
+                return new Decision.AnswerNow(choice.refusal());
+            }
+            gateway = GatewayNumber.of(choice.place() + 1);
+        }
+        return new Decision.CommitInstead(
+                new CheckoutCommand.Attempt(asked.id(), asked.number(), asked.tender(), gateway));
     }
 
     /** Takes room for the command's work, and prepares for it. Gives the answer if it is not to be committed. */

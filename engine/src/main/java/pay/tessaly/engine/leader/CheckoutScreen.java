@@ -11,6 +11,7 @@ import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.FullRefund;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.checkout.PaymentAttempts;
 import pay.tessaly.money.checkout.PerLeg;
 import pay.tessaly.money.journal.Party;
 import pay.tessaly.money.saga.Saga;
@@ -34,6 +35,10 @@ final class CheckoutScreen extends SagaScreen<CheckoutCommand> {
         }
         return switch (command) {
             case CheckoutCommand.Submit submit -> refusalIfPaused(submit.id());
+            case CheckoutCommand.Attempt asked ->
+                orchestrator.find(asked.id()) instanceof Checkout checkout && PaymentAttempts.isNext(checkout, asked)
+                        ? pauseOf(asked.id())
+                        : null;
             case CheckoutCommand.AskRefund refund -> refusalOfRefund(refund);
             case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund refund) ->
                 isReplaying() ? null : refusalOfRefund(refund);

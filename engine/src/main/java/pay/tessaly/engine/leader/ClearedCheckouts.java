@@ -31,7 +31,15 @@ record ClearedCheckouts(Continuity continuity, SagaStateMachine sagas, Supplier<
         return mayHaveAny()
                 && sagas.find(id) instanceof Checkout checkout
                 && continuity.hasMatched(roster.get().placeOf(checkout.gateway(), id))
-                && (!mayYetFailOver(checkout) || admits(checkout.order()));
+                && (!mayYetFailOver(checkout) || admits(checkout.order()))
+                && (!mayTryAgain(checkout)
+                        || IntStream.range(0, roster.get().count()).allMatch(continuity::hasMatched));
+    }
+
+    /** A later payment attempt may name any gateway. */
+    private static boolean mayTryAgain(Checkout checkout) {
+        return checkout.phase() == Checkout.Phase.AUTHORIZING
+                && checkout.order().allowsAttempts();
     }
 
     private static boolean mayYetFailOver(Checkout checkout) {

@@ -34,7 +34,7 @@ public final class StepSampler {
 
     public void changed(Checkout checkout) {
         if (isSampled(checkout.key())) {
-            boolean waits = checkout.order().manualCapture() || checkout.awaitsShopper();
+            boolean waits = checkout.order().manualCapture() || checkout.isIdle();
             reached(checkout.key(), waits ? Checkout.Phase.HELD : checkout.phase());
         }
     }

@@ -20,7 +20,7 @@ public sealed interface Query extends Encodable {
         NOW,
         AUTHORIZED,
         FINAL,
-        /** Authorized, or waiting for its shopper. Release 0.2 lacks it. */
+        /** Authorized, or waiting for its shopper to pass a challenge or give another card. Release 0.2 lacks it. */
         ACTION,
         /** Like {@link #NOW}, but a checkout that a restore has left in doubt is refused. Since V0_4. */
         KNOWN,
@@ -36,7 +36,10 @@ public sealed interface Query extends Encodable {
                 case AUTHORIZED ->
                     !(saga instanceof Checkout checkout)
                             || HiddenUndoing.shownPhase(checkout) != Checkout.Phase.AUTHORIZING;
-                case ACTION -> AUTHORIZED.test(saga) || (saga instanceof Checkout checkout && checkout.awaitsShopper());
+                case ACTION ->
+                    AUTHORIZED.test(saga)
+                            || (saga instanceof Checkout checkout
+                                    && (checkout.awaitsShopper() || checkout.awaitsMethod()));
                 case TRACED -> !(saga instanceof Checkout checkout && checkout.hidesUndoing());
                 case FINAL -> saga.isFinal();
             };

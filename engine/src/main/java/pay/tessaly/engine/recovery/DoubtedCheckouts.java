@@ -42,6 +42,7 @@ final class DoubtedCheckouts {
     private static final int MAX_READS = 128;
     private static final long AGAIN_MS = 5000;
     private static final long POLL_MS = 100;
+    private static final long NEXT_ATTEMPT_MS = 1000;
 
     private record Row(Movement movement, OperationRef ref) {}
 
@@ -219,14 +220,21 @@ final class DoubtedCheckouts {
             String id = unread.remove();
             if (findUnfinished(id) instanceof Checkout checkout && doubts(checkout)) {
                 reads++;
-                new RecordSearch(checkout, GatewayRoster.of(reactor.view().newest()), searches, this::unknownRows)
-                        .start(ownRows(checkout).stream().map(Row::ref).toList(), record -> {
-                            reads--;
-                            commit(checkout, record);
-                            readSome();
-                        });
+                new LostAttempts(searches, leader).search(checkout, () -> readRecord(checkout), () -> {
+                    reads--;
+                    leader.later(NEXT_ATTEMPT_MS, () -> unread.add(id));
+                });
             }
         }
+    }
+
+    private void readRecord(Checkout checkout) {
+        new RecordSearch(checkout, GatewayRoster.of(reactor.view().newest()), searches, this::unknownRows)
+                .start(ownRows(checkout).stream().map(Row::ref).toList(), record -> {
+                    reads--;
+                    commit(checkout, record);
+                    readSome();
+                });
     }
 
     /** A row that the search doesn't show proves that the search is behind. */

@@ -54,7 +54,7 @@ final class RecordSearch {
         this.checkout = checkout;
         this.searches = searches;
         this.roster = roster;
-        order = checkout.order();
+        order = checkout.steps().attempted();
     }
 
     /**
@@ -82,7 +82,7 @@ final class RecordSearch {
 
     private Stream<OperationRef> wanted(List<OperationRef> inFeed) {
         List<OperationRef> refs = new ArrayList<>(inFeed);
-        refs.add(ref(Kind.AUTHORIZATION, "", 1));
+        refs.add(authorization());
         refs.add(ref(Kind.VOID, "", 1));
         if (checkout.steps().authorization().isOpen()) {
             holds().forEach(hold -> refs.add(SpareHolds.voidOf(checkout.key(), hold.id())));
@@ -143,7 +143,7 @@ final class RecordSearch {
     }
 
     private int rankOf(int gateway) {
-        return order.rankOf(gateway, roster.founded());
+        return checkout.steps().tender().isLost() ? 0 : order.rankOf(gateway, roster.founded());
     }
 
     private int placeOf(GatewayOperation operation) {
@@ -152,7 +152,7 @@ final class RecordSearch {
 
     /** The command that must come before its traces are applied, unless all is at the gateway that the checkout names. */
     Optional<RestorationCommand> relocation() {
-        GatewaySet others = found.getOrDefault(ref(Kind.AUTHORIZATION, "", 1), List.of()).stream()
+        GatewaySet others = found.getOrDefault(authorization(), List.of()).stream()
                 .map(this::placeOf)
                 .filter(each -> each != place)
                 .reduce(GatewaySet.NONE, GatewaySet::with, GatewaySet::with);
@@ -229,7 +229,11 @@ final class RecordSearch {
     }
 
     private Stream<GatewayOperation> holds() {
-        return shown(ref(Kind.AUTHORIZATION, "", 1)).stream().filter(each -> each.isHoldFor(order));
+        return shown(authorization()).stream().filter(each -> each.isHoldFor(checkout));
+    }
+
+    private OperationRef authorization() {
+        return ref(Kind.AUTHORIZATION, checkout.steps().attemptPart(), 1);
     }
 
     private List<GatewayOperation> shown(OperationRef ref) {

@@ -212,6 +212,7 @@ public final class Recovery implements Calls {
                         checkout -> checkout.awaitsCallOn(leg.seller())
                                 && checkout.order().needsCard(checkout.order().legOf(leg.seller())));
             case CheckoutCommand.CancelLeg leg -> refusalUnlessKnown(leg.id());
+            case CheckoutCommand.Attempt asked -> refusalUnlessKnown(asked.id());
             default -> null;
         };
     }

@@ -21,6 +21,7 @@ public final class Subjects {
             case CheckoutCommand.CancelLeg leg -> leg.id();
             case CheckoutCommand.Challenged asked -> asked.ref().owner();
             case CheckoutCommand.FailOver asked -> asked.ref().owner();
+            case CheckoutCommand.Attempt asked -> asked.id();
             case CheckoutCommand.Resume resume -> resume.id();
             case CheckoutCommand.PassedInTime passed -> passed.id();
             case CheckoutCommand.Undo undo -> undo.id();

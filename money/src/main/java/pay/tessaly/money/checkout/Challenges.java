@@ -22,11 +22,9 @@ import pay.tessaly.money.saga.Verdict;
  * </ol>
  */
 public final class Challenges {
-    /** A step's record, which is its event, is keyed by the checkout's id, this, and the step's name. */
-    private static final String STEP_MARK = "#!";
-
     private static final String BEGUN = "requires_action";
     private static final String PASSED = "authenticated";
+    private static final String DECLINED = "requires_payment_method";
 
     private final Orchestrator shard;
     private final ShardHistory history;
@@ -44,7 +42,7 @@ public final class Challenges {
             return Verdict.OK;
         }
         Step authorization = checkout.steps().authorization();
-        if (authorization.isOpen() && authorization.attempt() == asked.ref().attempt()) {
+        if (authorization.isOpen() && asked.ref().equals(authorizationOf(checkout))) {
             CheckoutSignals.await(
                     checkout, Challenge.begin(asked.operation(), asked.url(), allowed.timeoutS(), context), context);
             context.effects().settled(asked.ref());
@@ -74,7 +72,8 @@ public final class Challenges {
             } else {
                 CheckoutSignals.expire(waiting, context);
             }
-            save(waiting, waiting.reason() == Checkout.Reason.NONE, PASSED, context);
+            noteIfDeclined(waiting);
+            save(waiting, waiting.reason() == Checkout.Reason.NONE && !waiting.awaitsMethod(), PASSED, context);
         }
         return Verdict.OK;
     }
@@ -95,17 +94,26 @@ public final class Challenges {
 
     private void save(Checkout checkout, boolean isEvent, String step, Context context) {
         if (isEvent) {
-            history.append(Stored.CHALLENGE_STEP, checkout.key() + STEP_MARK + step, checkout);
+            note(checkout, step);
         }
         shard.changed(checkout, context);
     }
 
+    /** For a checkout that has just taken an outcome. */
+    void noteIfDeclined(Checkout checkout) {
+        if (checkout.awaitsMethod()) {
+            note(checkout, DECLINED);
+        }
+    }
+
+    /** A step's record is its event. Each payment attempt has its own. */
+    private void note(Checkout checkout, String step) {
+        history.append(
+                Stored.CHALLENGE_STEP, checkout.key() + '#' + checkout.steps.attemptPart() + '!' + step, checkout);
+    }
+
     public static OperationRef authorizationOf(Checkout checkout) {
-        return new OperationRef(
-                OperationRef.Kind.AUTHORIZATION,
-                checkout.key(),
-                "",
-                checkout.steps().authorization().attempt());
+        return checkout.steps.authorizationRef();
     }
 
     static boolean isStep(String name) {
@@ -113,10 +121,10 @@ public final class Challenges {
     }
 
     public static String checkoutOf(String stepKey) {
-        return stepKey.substring(0, stepKey.indexOf(STEP_MARK));
+        return stepKey.substring(0, stepKey.indexOf('#'));
     }
 
     public static String stepOf(String stepKey) {
-        return stepKey.substring(stepKey.indexOf(STEP_MARK) + STEP_MARK.length());
+        return stepKey.substring(stepKey.indexOf('!') + 1);
     }
 }

@@ -146,6 +146,18 @@ public final class Checkout implements Saga {
         return createdAtMs + (order.manualCapture() ? MANUAL_HOLD_MS : order.timeoutS() * 1000L);
     }
 
+    /** How long it has from the start of a payment attempt. */
+    long patienceMs() {
+        return order.manualCapture() && !captureAsked ? MANUAL_HOLD_MS : order.timeoutS() * 1000L;
+    }
+
+    /** Whether it was declined, and waits for another of its {@link PaymentAttempts}. */
+    public boolean awaitsMethod() {
+        return phase == Phase.AUTHORIZING
+                && order.allowsAttempts()
+                && steps.authorization().isDeclined();
+    }
+
     /** Null unless it {@link #awaitsShopper}. */
     public @Nullable Challenge challenge() {
         return steps.challenge;
@@ -230,6 +242,7 @@ public final class Checkout implements Saga {
                 && !order.manualCapture()
                 && order.threeDSecure() == null
                 && !order.mayFailOver()
+                && !order.allowsAttempts()
                 && steps.authorization().attempt() == 1;
     }
 
@@ -300,6 +313,9 @@ public final class Checkout implements Saga {
 
     /** Leaves out any wait for its shopper. */
     public long timesOutAtMs() {
+        if (awaitsMethod()) {
+            return order.retryUntilMs();
+        }
         return phase.isUndecided() && (phase != Phase.HELD || awaitsCaptureRequest()) ? deadlineMs : Long.MAX_VALUE;
     }
 
@@ -314,7 +330,7 @@ public final class Checkout implements Saga {
     /** Every other phase has a call or an entry under way. */
     @Override
     public boolean isIdle() {
-        return awaitsShopper() || (phase == Phase.HELD && unposted == 0 && !steps.anyOpen());
+        return awaitsShopper() || awaitsMethod() || (phase == Phase.HELD && unposted == 0 && !steps.anyOpen());
     }
 
     @Override
@@ -324,7 +340,7 @@ public final class Checkout implements Saga {
 
     @Override
     public boolean isUrgent() {
-        return awaitsShopper();
+        return awaitsShopper() || awaitsMethod();
     }
 
     @Override

@@ -41,6 +41,7 @@ public sealed interface CheckoutCommand extends Command {
     int PASSED_IN_TIME = 72;
     int OF_RESTORE = 85;
     int FAIL_OVER = 75;
+    int ATTEMPT = 76;
 
     record Settle(Outcome outcome) implements CheckoutCommand {
         @Override
@@ -255,6 +256,20 @@ public sealed interface CheckoutCommand extends Command {
         public void write(Encoder out) {
             ref.write(out.number(FAIL_OVER));
             out.number(to.number());
+        }
+    }
+
+    /** @param gateway the leader fills it in */
+    record Attempt(String id, int number, Tender tender, GatewayNumber gateway) implements CheckoutCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_7;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            tender.write(out.number(ATTEMPT).text(id).number(number));
+            out.number(gateway.number());
         }
     }
 
@@ -485,6 +500,7 @@ public sealed interface CheckoutCommand extends Command {
             case CANCEL_LEG -> new CancelLeg(in.text(), in.text());
             case CHALLENGED -> new Challenged(OperationRef.read(in), in.text(), in.text());
             case FAIL_OVER -> new FailOver(OperationRef.read(in), GatewayNumber.of(in.count()));
+            case ATTEMPT -> new Attempt(in.text(), in.count(), Tender.read(in), GatewayNumber.of(in.count()));
             case RESUME -> new Resume(in.text());
             case PASSED_IN_TIME -> new PassedInTime(in.text());
             case UNDO -> new Undo(in.text(), in.choice(Checkout.Reason.ALL));

@@ -53,7 +53,8 @@ final class CheckoutForm {
     private static final int CHALLENGE = 8;
     private static final int RETURNS = 9;
     private static final int ABANDONED = 10;
-    private static final int LAST_TAG = ABANDONED;
+    private static final int ATTEMPTS = 12;
+    private static final int LAST_TAG = ATTEMPTS;
 
     private CheckoutForm() {}
 
@@ -90,6 +91,7 @@ final class CheckoutForm {
                 .nested(CHALLENGE, steps.challenge)
                 .nested(RETURNS, checkout.returns.isEmpty() ? null : checkout.returns)
                 .nested(ABANDONED, steps.abandoned.isEmpty() ? null : steps.abandoned)
+                .nested(ATTEMPTS, steps.attempts)
                 .end();
         checkout.keyName.write(out);
         checkout.order().writeNested(out);
@@ -138,6 +140,7 @@ final class CheckoutForm {
             steps.challenge = fields.nested(CHALLENGE, Challenge::read);
             checkout.returns = requireNonNullElse(fields.nested(RETURNS, Returns::read), Returns.NONE);
             steps.abandoned = requireNonNullElse(fields.nested(ABANDONED, GatewaySet::read), GatewaySet.NONE);
+            steps.attempts = fields.nested(ATTEMPTS, PaymentAttempts::read);
         }
         return checkout;
     }

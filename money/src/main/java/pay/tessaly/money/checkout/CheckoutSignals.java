@@ -51,7 +51,9 @@ final class CheckoutSignals {
     static Verdict expire(Checkout checkout, Context context) {
         if (context.nowMs()
                 >= (checkout.steps.challenge == null ? checkout.dueMs() : checkout.steps.challenge.expiresAtMs())) {
-            if (checkout.phase == Phase.HELD && checkout.steps.perLeg != null) {
+            if (checkout.awaitsMethod()) {
+                checkout.giveUp(Reason.AUTHORIZATION_DECLINED, context);
+            } else if (checkout.phase == Phase.HELD && checkout.steps.perLeg != null) {
                 checkout.steps.perLeg.expire(context);
             } else {
                 HiddenUndoing.giveUp(checkout, Reason.TIMED_OUT, context);

@@ -2,6 +2,7 @@ package pay.tessaly.money.checkout;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +45,10 @@ public final class CheckoutSteps {
     @Nullable
     Challenge challenge;
 
+    /** Null until a second payment attempt starts. */
+    @Nullable
+    PaymentAttempts attempts;
+
     /** The checkout's too, since it has the captures' amounts. The checkout stores both. */
     @Nullable
     PerLeg perLeg;
@@ -70,6 +75,41 @@ public final class CheckoutSteps {
 
     public Step authorization() {
         return all.get(0);
+    }
+
+    /** Names the latest key of the latest payment attempt. */
+    public OperationRef authorizationRef() {
+        return new OperationRef(
+                Kind.AUTHORIZATION, checkout, attemptPart(), authorization().attempt());
+    }
+
+    public String attemptPart() {
+        return PaymentAttempts.partOf(attemptCount());
+    }
+
+    public int attemptCount() {
+        return 1 + declinedAttempts().size();
+    }
+
+    /** All payment attempts but the latest. */
+    public List<PaymentAttempts.Declined> declinedAttempts() {
+        return attempts == null ? List.of() : attempts.declined();
+    }
+
+    public Tender tender() {
+        return attempts == null ? Tender.of(order) : attempts.latest();
+    }
+
+    /** The order, with the payment methods of the latest attempt in place of its own. */
+    public Order attempted() {
+        return attempts == null ? order : order.paidWith(attempts.latest());
+    }
+
+    /** Those of the latest attempt's hold at this gateway. */
+    public String holdTermsAt(GatewayNumber where) {
+        return attempts != null && attempts.latest().isLost()
+                ? attempts.latest().lostTerms()
+                : HoldTerms.of(attempted(), where);
     }
 
     public Step voiding() {
@@ -107,9 +147,10 @@ public final class CheckoutSteps {
     /** The void ends the challenge, or frees the hold if the shopper has passed meanwhile. */
     void abandonChallenge(Context context) {
         if (challenge != null) {
-            var ref = new OperationRef(
-                    Kind.AUTHORIZATION, checkout, "", authorization().attempt());
-            authorization().settle(new Outcome(ref, Outcome.Result.DECLINED, challenge.operation()), context.nowMs());
+            authorization()
+                    .settle(
+                            new Outcome(authorizationRef(), Outcome.Result.DECLINED, challenge.operation()),
+                            context.nowMs());
             challenge = null;
             open(Kind.VOID, NO_LEG, context);
         }
@@ -211,12 +252,14 @@ public final class CheckoutSteps {
         if (!step.isOpen() || challenge != null) {
             return;
         }
-        String seller = leg == NO_LEG ? "" : order.seller(leg).toString();
+        String part = kind == Kind.AUTHORIZATION
+                ? attemptPart()
+                : leg == NO_LEG ? "" : order.seller(leg).toString();
         long amount = leg == NO_LEG ? order.cardTotal() : soldCard(leg);
         String subject = kind == Kind.AUTHORIZATION
-                ? order.tokenAt(gateway)
+                ? attempted().tokenAt(gateway)
                 : (kind == Kind.REVERSAL ? capture(leg) : authorization()).operation();
-        GatewayCall call = step.call(kind, checkout, seller, gateway, amount, order.currency(), subject);
+        GatewayCall call = step.call(kind, checkout, part, gateway, amount, order.currency(), subject);
         GatewayCall.Detail detail = detailOf(kind, leg);
         action.accept(detail instanceof GatewayCall.Plain ? call : call.with(detail));
     }
@@ -226,7 +269,7 @@ public final class CheckoutSteps {
             case AUTHORIZATION -> {
                 ThreeDSecure allowed = order.threeDSecure();
                 yield new GatewayCall.Holding(
-                        allowed == null ? "" : allowed.returnUrl(), holdLacksTerms ? "" : HoldTerms.of(order, gateway));
+                        allowed == null ? "" : allowed.returnUrl(), holdLacksTerms ? "" : holdTermsAt(gateway));
             }
             case CAPTURE -> {
                 if (voiding().hasSucceeded()) {

@@ -20,12 +20,14 @@ public final class GatewayMoves {
 
     /** The methods that it can still move to, in their order. */
     public static List<PaymentMethod> optionsOf(Checkout checkout) {
-        if (!checkout.order().mayFailOver()
+        Order attempted = checkout.steps.attempted();
+        if (!attempted.mayFailOver()
+                || checkout.awaitsMethod()
                 || checkout.phase() != Checkout.Phase.AUTHORIZING
                 || checkout.awaitsShopper()) {
             return List.of();
         }
-        return checkout.order().paymentMethods().stream()
+        return attempted.paymentMethods().stream()
                 .dropWhile(method -> !method.gateway().equals(checkout.gateway()))
                 .skip(1)
                 .toList();

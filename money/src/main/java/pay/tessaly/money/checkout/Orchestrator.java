@@ -118,6 +118,8 @@ public final class Orchestrator implements SagaStateMachine, Part {
                 change(id, checkout -> PerLeg.cancel(checkout, seller, context), context);
             case CheckoutCommand.Challenged asked -> challenges.begin(asked, context);
             case CheckoutCommand.FailOver asked -> GatewayMoves.apply(asked, this, context);
+            case CheckoutCommand.Attempt asked ->
+                change(asked.id(), checkout -> PaymentAttempts.start(checkout, asked, context), context);
             case CheckoutCommand.Resume(String id) -> change(id, _ -> Verdict.OK, context);
             case CheckoutCommand.PassedInTime(String id) -> challenges.passedInTime(id, context);
             case CheckoutCommand.Undo(String id, Checkout.Reason reason) ->
@@ -194,6 +196,10 @@ public final class Orchestrator implements SagaStateMachine, Part {
         if (checkout == null || checkout.awaitsShopper()) {
             return challenges.end(id, outcomes.getFirst(), context);
         }
+        OperationRef first = outcomes.getFirst().ref();
+        if (first.kind() == OperationRef.Kind.AUTHORIZATION && !first.part().equals(checkout.steps.attemptPart())) {
+            return Verdict.OK;
+        }
         boolean changed = false;
         for (Outcome told : outcomes) {
             Outcome outcome = judge(told, checkout, context.nowMs());
@@ -209,6 +215,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
             }
         }
         if (changed) {
+            challenges.noteIfDeclined(checkout);
             changed(checkout, context);
         }
         return Verdict.OK;

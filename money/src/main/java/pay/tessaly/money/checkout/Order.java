@@ -42,7 +42,8 @@ public final class Order implements Encodable {
     private static final int HAS_FIELDS = 32;
 
     private static final int PAYMENT_METHODS = 1;
-    private static final int LAST_TAG = PAYMENT_METHODS;
+    private static final int RETRY_UNTIL = 2;
+    private static final int LAST_TAG = RETRY_UNTIL;
 
     /** Each leg ends with its {@link Funding}, and may be the platform's. */
     private static final int HAS_FUNDING = 64;
@@ -177,7 +178,9 @@ public final class Order implements Encodable {
             in.skipText().count();
         }
         if ((flags & HAS_FIELDS) != 0) {
-            readMethods(in);
+            TaggedFields fields = TaggedFields.read(in, LAST_TAG);
+            methodsIn(fields);
+            fields.number(RETRY_UNTIL);
         }
         byte[] bytes = start.take(start.remaining() - in.remaining()).rest();
         return new Order(bytes, 0, bytes.length);
@@ -200,19 +203,35 @@ public final class Order implements Encodable {
 
     /** @param methods in the order of preference. They take the place of a plain token */
     public Order withMethods(List<PaymentMethod> methods) {
-        return methods.isEmpty()
+        return withMethods(methods, 0);
+    }
+
+    /** @param retryUntilMs see {@link #retryUntilMs} */
+    public Order withMethods(List<PaymentMethod> methods, long retryUntilMs) {
+        return methods.isEmpty() && retryUntilMs == 0
                 ? this
                 : with(
                         HAS_FIELDS,
                         out -> TaggedFields.write(out)
-                                .nested(PAYMENT_METHODS, list -> list.list(methods, PaymentMethod::write))
+                                .nested(
+                                        PAYMENT_METHODS,
+                                        methods.isEmpty() ? null : list -> list.list(methods, PaymentMethod::write))
+                                .number(RETRY_UNTIL, retryUntilMs)
                                 .end());
     }
 
-    private static List<PaymentMethod> readMethods(Decoder atFields) {
-        return requireNonNullElse(
-                TaggedFields.read(atFields, LAST_TAG).nested(PAYMENT_METHODS, in -> in.list(PaymentMethod::read)),
-                List.of());
+    /** The same order with other payment methods. */
+    public Order paidWith(Tender tender) {
+        Decoder in = at(from).skipText().skipText().skipText();
+        Encoder out =
+                new Encoder(to - from + 256).text(shopper()).text(currency()).text(tender.token());
+        out.number(in.count()).number(in.count() & ~HAS_FIELDS);
+        return new Order(out.raw(bytes, legsAt, placeOf(atFields()) - legsAt))
+                .withMethods(tender.methods(), retryUntilMs());
+    }
+
+    private static List<PaymentMethod> methodsIn(TaggedFields fields) {
+        return requireNonNullElse(fields.nested(PAYMENT_METHODS, in -> in.list(PaymentMethod::read)), List.of());
     }
 
     /** Sets a flag and adds its fields at the end. So the flags that have fields must be set from the lowest up. */
@@ -232,6 +251,9 @@ public final class Order implements Encodable {
 
     /** The level that a shard needs to read it. */
     public FeatureLevel since() {
+        if (allowsAttempts()) {
+            return FeatureLevel.V0_7;
+        }
         if (has(HAS_FIELDS | HAS_FUNDING)) {
             return FeatureLevel.V0_5;
         }
@@ -337,13 +359,26 @@ public final class Order implements Encodable {
     /** Empty for an order with a plain token. */
     public List<PaymentMethod> paymentMethods() {
         if (paymentMethods == null && has(HAS_FIELDS)) {
-            Decoder in = afterDeferrals();
-            if (has(HAS_THREE_D_SECURE)) {
-                in.skipText().count();
-            }
-            paymentMethods = readMethods(in);
+            paymentMethods = methodsIn(TaggedFields.read(atFields(), LAST_TAG));
         }
         return paymentMethods == null ? List.of() : paymentMethods;
+    }
+
+    private Decoder atFields() {
+        Decoder in = afterDeferrals();
+        if (has(HAS_THREE_D_SECURE)) {
+            in.skipText().count();
+        }
+        return in;
+    }
+
+    /** Until when a decline may be followed by another of its {@link PaymentAttempts}, or 0. */
+    public long retryUntilMs() {
+        return has(HAS_FIELDS) ? TaggedFields.read(atFields(), LAST_TAG).number(RETRY_UNTIL) : 0;
+    }
+
+    public boolean allowsAttempts() {
+        return retryUntilMs() != 0;
     }
 
     public boolean mayFailOver() {
@@ -498,6 +533,7 @@ public final class Order implements Encodable {
                 && paymentMethod().equals(other.paymentMethod())
                 && paymentMethods().equals(other.paymentMethods())
                 && timeoutS == other.timeoutS
+                && retryUntilMs() == other.retryUntilMs()
                 && flags == other.flags
                 && metadata().equals(other.metadata())
                 && deferralsBySeller().equals(other.deferralsBySeller())

@@ -132,6 +132,7 @@ public final class Restoration implements Encodable {
             case RestorationCommand.Resubmit(String id, Order order, Origin origin) ->
                 shard.submit(id, order, origin, shard.checkouts().find(id), true, context);
             case RestorationCommand.Relocate found -> GatewayMoves.relocate(found, shard, context);
+            case RestorationCommand.AdoptAttempt found -> PaymentAttempts.adopt(found, shard, context);
             case RestorationCommand.Reallocate(ChargebackAllocation asked, long disputed) ->
                 shard.clawbacks().allocate(asked, true, disputed, context);
             case RestorationCommand.Confirm(String id) -> confirm(id, context);
@@ -176,7 +177,12 @@ public final class Restoration implements Encodable {
                     checkout.hasReleasedForm = false;
                 }
                 checkout.restores = count;
-                step.accept(new Reinstatement(checkout, traces, context));
+                if (!checkout.awaitsMethod()) {
+                    step.accept(new Reinstatement(checkout, traces, context));
+                }
+                // A cancel during the wait leaves no sign at the gateway, so a stale tab could pay for a canceled
+                // order.
+                PaymentAttempts.endWait(checkout, context);
                 shard.changed(checkout, context);
             }
         };

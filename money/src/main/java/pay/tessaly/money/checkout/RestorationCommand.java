@@ -38,6 +38,27 @@ public sealed interface RestorationCommand extends Command {
         }
     }
 
+    /**
+     * The gateway shows that the lost cluster went on to this payment attempt.
+     *
+     * @param before the authorization of the attempt before it
+     * @param hold its own. It is pending only if it waits for its shopper at the {@code actionUrl}
+     */
+    record AdoptAttempt(
+            String subject,
+            int number,
+            GatewayNumber gatewayBefore,
+            Trace before,
+            GatewayNumber gateway,
+            Trace hold,
+            String actionUrl)
+            implements RestorationCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_7;
+        }
+    }
+
     /** An order whose authorization the gateway shows, or that needs none. */
     record Resubmit(String subject, Order order, Origin origin) implements RestorationCommand {
         @Override
@@ -167,6 +188,12 @@ public sealed interface RestorationCommand extends Command {
                 abandoned.write(out.number(9).text(id).number(gateway.number()));
             case Reallocate(ChargebackAllocation asked, long disputed) ->
                 asked.write(disputed == 0 ? out.number(4) : out.number(11).number(disputed));
+            case AdoptAttempt found -> {
+                found.before.write(
+                        out.number(12).text(found.subject).number(found.number).number(found.gatewayBefore.number()));
+                found.hold.write(out.number(found.gateway.number()));
+                out.text(found.actionUrl);
+            }
             case Confirm(String id) -> out.number(10).text(id);
             case BookRefund refund -> refund.writeFields(out.number(2));
             case RefundToSources refund -> refund.asked.write(out.number(3));
@@ -188,6 +215,15 @@ public sealed interface RestorationCommand extends Command {
                 long disputed = tag == 4 ? 0 : in.number();
                 yield new Reallocate(ChargebackAllocation.read(in), disputed);
             }
+            case 12 ->
+                new AdoptAttempt(
+                        in.text(),
+                        in.count(),
+                        GatewayNumber.of(in.count()),
+                        Trace.read(in),
+                        GatewayNumber.of(in.count()),
+                        Trace.read(in),
+                        in.text());
             case 10 -> new Confirm(in.text());
             case 2 -> BookRefund.read(in);
             case 3 ->

@@ -26,7 +26,9 @@ public record SpareOperation(String checkout, String operation) implements Encod
                 ? refund.step()
                 : checkout.steps().find(ref.kind(), checkout.order().legOf(ref.part()));
         Challenge challenge = checkout.challenge();
-        return (step != null && step.operation().equals(told.operation()))
+        return checkout.steps.declinedAttempts().stream()
+                        .anyMatch(each -> each.operation().equals(told.operation()))
+                || (step != null && step.operation().equals(told.operation()))
                 || (challenge != null && challenge.operation().equals(told.operation()));
     }
 

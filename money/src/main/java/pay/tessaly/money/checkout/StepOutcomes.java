@@ -17,7 +17,9 @@ final class StepOutcomes {
 
     static boolean settle(Checkout checkout, Outcome outcome, Context context) {
         Kind kind = outcome.ref().kind();
-        int leg = checkout.order().legOf(outcome.ref().part());
+        int leg = kind == Kind.AUTHORIZATION
+                ? NO_LEG
+                : checkout.order().legOf(outcome.ref().part());
         Step step = checkout.steps.find(kind, leg);
         boolean isNews = step != null && step.settle(outcome, context.nowMs());
         if (isNews) {
@@ -56,7 +58,10 @@ final class StepOutcomes {
             checkout.steps.ifOpen(kind, leg, context.effects()::opened);
         } else if (step.isDeclined() && (kind == Kind.VOID || kind == Kind.REVERSAL)) {
             checkout.steps.open(kind, leg, context);
-        } else if (step.isDeclined() && (kind == Kind.AUTHORIZATION || checkout.steps.perLeg == null)) {
+        } else if (step.isDeclined()
+                && (kind == Kind.AUTHORIZATION
+                        ? !PaymentAttempts.mayFollowDecline(checkout, context)
+                        : checkout.steps.perLeg == null)) {
             HiddenUndoing.giveUp(
                     checkout,
                     kind == Kind.AUTHORIZATION ? Reason.AUTHORIZATION_DECLINED : Reason.CAPTURE_DECLINED,

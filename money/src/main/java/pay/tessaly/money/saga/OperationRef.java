@@ -10,7 +10,8 @@ import pay.tessaly.base.Encoder;
  * sends the call.
  *
  * @param owner the checkout, or for a payout the seller: the id that picks the shard
- * @param part the seller of a capture or reversal, the id of a refund or payout, otherwise empty
+ * @param part the seller of a capture or reversal, the id of a refund or payout, the number of a later payment attempt,
+ *     otherwise empty
  */
 public record OperationRef(Kind kind, String owner, String part, int attempt) implements Encodable {
     /** A reversal is the refund that compensation makes. */

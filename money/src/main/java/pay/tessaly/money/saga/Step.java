@@ -38,6 +38,13 @@ public final class Step implements Encodable {
         open(nowMs);
     }
 
+    /** Forgets a decline, so that the step can be opened with another reference, under that one's first key. */
+    public void startAfresh() {
+        Invariant.check(isDeclined(), "only a declined step starts afresh");
+        all.set(at, Steps.UNUSED, 0, 0);
+        all.setExtra(at, Steps.DECLINE_CODE, 0);
+    }
+
     /** Lowers the amount of later attempts. An open one keeps its own, since its key may have been used. */
     public void withhold(long amount) {
         all.setExtra(at, Steps.WITHHELD_NEXT, amount);

@@ -51,7 +51,9 @@ public enum Verdict implements Reply {
     /** Any other refusal would tell of an undoing that is still hidden. */
     AWAITS_GATEWAY,
     /** The question is in an earlier level's form, which can't be answered any more. */
-    JUST_UPGRADED;
+    JUST_UPGRADED,
+    /** The checkout doesn't wait for a payment attempt with this number. */
+    ATTEMPT_NOT_DUE;
 
     public static final List<Verdict> ALL = List.of(values());
 

@@ -162,6 +162,7 @@ public final class Suites {
                     HoldSuites.all(),
                     RestoreSuites.all(),
                     ChallengeSuites.all(),
+                    AttemptSuites.all(),
                     PartSuites.all(),
                     SplitSuites.all())
             .flatMap(each -> each)

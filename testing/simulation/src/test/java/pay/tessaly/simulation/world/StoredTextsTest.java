@@ -35,7 +35,9 @@ class StoredTextsTest {
     /** Valid calls for the routes that judge fields themselves. Each placeholder is {@code c}. */
     private static final String SAMPLES = """
         PUT /v1/checkouts/{id} {'shopper':'<u>','currency':'<USD>','payment_method':'<t>','capture':'manual','metadata':{'<k>':'<v>'},'three_d_secure':{'return_url':'https://s/?n=<1>'},'legs':[{'seller':'<c>','amount':900,'payable_at':'<2099-01-01T00:00:00Z>','funding':[{'source':'<g>','amount':1}]},{'platform':'<p>','amount':9}]}
-        PUT /v1/checkouts/{id} {'shopper':'u','currency':'USD','payment_methods':[{'gateway':'<gateway-1>','token':'<t>'}],'legs':[{'seller':'c','amount':9}]}
+        PUT /v1/checkouts/{id} {'shopper':'u','currency':'USD','retry_until':'<2001-01-01T00:00:00Z>','payment_methods':[{'gateway':'<gateway-1>','token':'<t>'}],'legs':[{'seller':'c','amount':9}]}
+        PUT /v1/checkouts/{id}/attempts/{number} {'payment_method':'<t>'}
+        PUT /v1/checkouts/{id}/attempts/{number} {'payment_methods':[{'gateway':'<gateway-1>','token':'<t>'}]}
         POST /v1/checkouts/{id}/legs/{seller}/capture {'id':'<p>'}
         PUT /v1/checkouts/{checkout}/refunds/{id} {'seller':'<c>','amount':1,'refund_reason':'<r>','metadata':{'<k>':'<v>'}}
         PUT /v1/checkouts/{checkout}/refunds/{id} {'platform':'<p>','amount':1}
@@ -238,7 +240,7 @@ class StoredTextsTest {
     private Response send(String call, String header, String value) {
         String[] words = call.replace("CARD", CARD).replace('\'', '"').split(" ", 3);
         String target = PLACEHOLDER
-                .matcher(words[1].replace("breaks/{id}", "breaks/b1-1"))
+                .matcher(words[1].replace("breaks/{id}", "breaks/b1-1").replace("{number}", "2"))
                 .replaceAll("c");
         String version = Long.toString(api.world.placement().orElseThrow().version());
         Headers headers = Headers.of(
