@@ -132,6 +132,8 @@ public final class Problem extends RuntimeException {
                                 + " A second parcel can't be charged. Give each capture an id");
             case LEG_ALREADY_CANCELED ->
                 conflict("leg_already_canceled", "the leg was canceled, or its hold has expired");
+            case DESTINATION_CHANGED -> conflict("destination_changed", "if_version isn't the destination's version");
+            case PAYOUT_OPEN -> conflict("payout_open", "the seller has a pending payout, so wait for its end");
             case MORE_REMAINS ->
                 conflict(
                         "more_remains", "nothing was refunded, since more remains than the request allows; look again");

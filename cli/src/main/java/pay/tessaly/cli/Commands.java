@@ -11,6 +11,7 @@ import pay.tessaly.cli.bench.BenchCommand;
 import pay.tessaly.cli.bench.DemoCommand;
 import pay.tessaly.cli.finance.AuditCommand;
 import pay.tessaly.cli.finance.BreaksCommand;
+import pay.tessaly.cli.finance.DestinationCommands;
 import pay.tessaly.cli.finance.LateFactsCommand;
 import pay.tessaly.cli.finance.LedgerCommands;
 import pay.tessaly.cli.finance.PayoutHoldCommands;
@@ -62,6 +63,7 @@ final class Commands {
                     LedgerCommands.class,
                     PayoutRunCommands.class,
                     PayoutHoldCommands.class,
+                    DestinationCommands.class,
                     ReconcileCommand.class,
                     BreaksCommand.class,
                     LateFactsCommand.class,

@@ -17,6 +17,7 @@ import pay.tessaly.api.finance.AccountSearch;
 import pay.tessaly.api.finance.AdjustmentRoutes;
 import pay.tessaly.api.finance.AuditFeed;
 import pay.tessaly.api.finance.BalanceRoutes;
+import pay.tessaly.api.finance.DestinationRoutes;
 import pay.tessaly.api.finance.HoldRoutes;
 import pay.tessaly.api.finance.JournalExport;
 import pay.tessaly.api.finance.PendingRoutes;
@@ -84,6 +85,7 @@ final class Routes {
         routes.addAll(RunReports.ROUTES);
         routes.addAll(RunRoutes.ALL);
         routes.addAll(HoldRoutes.ALL);
+        routes.addAll(DestinationRoutes.ALL);
         routes.addAll(TaxRoutes.ALL);
         routes.addAll(AdjustmentRoutes.ALL);
         routes.add(VerifyRoute.ROUTE);

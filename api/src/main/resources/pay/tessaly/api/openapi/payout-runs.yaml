@@ -93,8 +93,32 @@ calls:
     operationId: listSellerHolds
     summary: The active holds on one seller
     answers: {200: Holds}
+  PUT /v1/sellers/{seller}/destination:
+    operationId: setDestination
+    summary: Say to which account at the provider a seller's payouts go
+    body: DestinationRequest
+    answers: {200: Destination}
+  GET /v1/sellers/{seller}/destination:
+    operationId: getDestination
+    summary: Read a seller's destination
+    answers: {200: Destination}
 
 schemas:
+  DestinationRequest:
+    type: object
+    required: [account]
+    properties:
+      account: {$ref: Id}
+      if_version: {type: integer, minimum: 0, description: "The version that this replaces. A seller's first destination needs none."}
+  Destination:
+    type: object
+    required: [seller, account, version, key, set_at]
+    properties:
+      seller: {$ref: Id}
+      account: {$ref: Id}
+      version: {type: integer}
+      key: {$ref: KeyName}
+      set_at: {$ref: Time}
   PayoutRunRequest:
     type: object
     required: [currency]

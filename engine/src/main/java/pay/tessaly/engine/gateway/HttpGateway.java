@@ -160,6 +160,9 @@ public final class HttpGateway implements Gateway {
             json.writeNumberProperty("amount", call.amount());
         }
         Json.optional(json, "return_url", call.returnUrl());
+        if (call.detail() instanceof GatewayCall.Paying(String account)) {
+            json.writeStringProperty("destination_account", account);
+        }
         switch (ref.kind()) {
             case AUTHORIZATION -> {
                 json.writeStringProperty("currency", call.currency())

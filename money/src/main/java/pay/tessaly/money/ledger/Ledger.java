@@ -113,6 +113,7 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
                 }
                 yield Verdict.OK;
             }
+            case LedgerCommand.SetDestination asked -> destinations().set(asked, nowMs, effects);
             case LedgerCommand.Close(long beforeMs) -> {
                 journal.closeBefore(Math.min(beforeMs, nowMs));
                 yield Verdict.OK;
@@ -323,13 +324,15 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
     }
 
     private Payout create(LedgerCommand.PayOut asked, long nowMs) {
-        return new Payout(
+        var payout = new Payout(
                 asked.seller(),
                 asked.id(),
                 asked.currency(),
                 asked.amount(),
                 asked.origin().readableAt(level),
                 nowMs);
+        payout.sendTo(destinations().accountOf(asked.seller()));
+        return payout;
     }
 
     private Payout save(LedgerCommand.PayOut asked, Payout payout, Effects effects) {
@@ -383,6 +386,13 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
     /** Their keys. Two gateways may give the same id. */
     public Trail payoutsWith(String operation) {
         return Trail.named(history, "op:" + operation);
+    }
+
+    public Destinations destinations() {
+        return new Destinations(
+                history,
+                seller -> payouts.open().stream()
+                        .anyMatch(each -> Saga.ownerOf(each.key()).equals(seller)));
     }
 
     public OldPayouts oldPayouts() {

@@ -32,6 +32,7 @@ public sealed interface LedgerCommand extends Command {
     int RELEASE_DUE = 31;
     int RELEASE_PLACED = 32;
     int INDEX_OLD_PAYOUTS = 39;
+    int SET_DESTINATION = 40;
 
     record Settle(Outcome outcome) implements LedgerCommand {
         @Override
@@ -224,6 +225,23 @@ public sealed interface LedgerCommand extends Command {
         }
     }
 
+    /** @param ifVersion 0 for a seller's first */
+    record SetDestination(String seller, String account, long ifVersion, String keyName) implements LedgerCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_7;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            out.number(SET_DESTINATION)
+                    .text(seller)
+                    .text(account)
+                    .number(ifVersion)
+                    .text(keyName);
+        }
+    }
+
     record OfFinance(FinanceCommand command) implements LedgerCommand {
         @Override
         public FeatureLevel since() {
@@ -272,6 +290,7 @@ public sealed interface LedgerCommand extends Command {
             case BOOK_PAY_OUT -> new BookPayOut(PayOut.read(in), in.text());
             case TRY_PAY_OUT -> new TryPayOut(PayOut.read(in));
             case WITH_BANK -> new WithBank(OperationRef.read(in));
+            case SET_DESTINATION -> new SetDestination(in.text(), in.text(), in.number(), in.text());
             case CLOSE -> new Close(in.number());
             case RELEASE -> new Release(in.text(), in.text(), 0);
             case RELEASE_PLACED -> new Release(in.text(), in.text(), in.number());

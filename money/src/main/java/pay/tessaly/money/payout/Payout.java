@@ -46,6 +46,9 @@ public final class Payout extends OneStepSaga {
     /** Likewise. Since V0_6. */
     private static final int RECOVERED = 103;
 
+    /** Likewise. Since V0_7. */
+    private static final int DESTINATION_FOLLOWS = 104;
+
     public enum Phase {
         PENDING,
         PAID,
@@ -65,6 +68,7 @@ public final class Payout extends OneStepSaga {
     private Phase phase = Phase.PENDING;
     private boolean wasWithBank;
     private boolean isRecovered;
+    private String destination = "";
 
     /** Both are 0 for a payout that release 0.2 marked as returned, which kept no amount. */
     private int returns;
@@ -142,6 +146,11 @@ public final class Payout extends OneStepSaga {
         return true;
     }
 
+    /** It keeps the seller's account as it was at its start, since every copy of its call must be the same. Empty for none. */
+    public void sendTo(String account) {
+        destination = account;
+    }
+
     public void markWithBank() {
         wasWithBank = true;
     }
@@ -208,7 +217,8 @@ public final class Payout extends OneStepSaga {
     @Override
     public void forEachOpenCall(Consumer<GatewayCall> action) {
         if (step.isOpen()) {
-            action.accept(step.call(OperationRef.Kind.PAYOUT, seller, id, gateway, amount, currency, ""));
+            GatewayCall call = step.call(OperationRef.Kind.PAYOUT, seller, id, gateway, amount, currency, "");
+            action.accept(destination.isEmpty() ? call : call.with(new GatewayCall.Paying(destination)));
         }
     }
 
@@ -257,6 +267,9 @@ public final class Payout extends OneStepSaga {
                 .text(currency)
                 .number(amount)
                 .number(createdAtMs);
+        if (!destination.isEmpty()) {
+            out.number(DESTINATION_FOLLOWS).text(destination);
+        }
         if (isRecovered) {
             out.number(RECOVERED);
         }
@@ -272,6 +285,7 @@ public final class Payout extends OneStepSaga {
     public static Payout read(String key, Decoder in) {
         Origin origin = Origin.readIfKnown(in);
         Payout payout = new Payout(Saga.ownerOf(key), Saga.idOf(key), in.text(), in.number(), origin, in.number());
+        payout.destination = in.skipIf(DESTINATION_FOLLOWS) ? in.text() : "";
         payout.isRecovered = in.skipIf(RECOVERED);
         payout.wasWithBank = in.skipIf(WITH_BANK);
         if (in.skipIf(RETURNS_FOLLOW)) {

@@ -44,6 +44,9 @@ public record GatewayCall(
     /** A refund that a client asked for. The gateway keeps its terms for a restore. */
     public record Refunding(String terms) implements Detail {}
 
+    /** A payout to a seller who has a destination. */
+    public record Paying(String account) implements Detail {}
+
     public boolean isPerLeg() {
         return detail instanceof OneLeg;
     }
@@ -64,7 +67,7 @@ public record GatewayCall(
             case Undoing(String reason) -> reason;
             case Refunding(String terms) -> terms;
             case Holding(String _, String terms) -> terms;
-            case Plain _, Barred _ -> "";
+            case Plain _, Barred _, Paying _ -> "";
         };
     }
 
@@ -97,6 +100,7 @@ public record GatewayCall(
             case Holding(String url, String terms) -> out.number(1).text(url).text(terms);
             case OneLeg(String terms) -> out.number(2).text(terms);
             case Barred _ -> out.number(3);
+            case Paying(String account) -> out.number(9).text(account);
             case Undoing(String reason) -> out.number(4).text(reason);
             case Refunding(String terms) -> out.number(5).text(terms);
         }
@@ -116,6 +120,7 @@ public record GatewayCall(
             case 3 -> new Barred();
             case 4 -> new Undoing(in.text());
             case 5 -> new Refunding(in.text());
+            case 9 -> new Paying(in.text());
             default -> throw MalformedException.unknown("detail of a call", tag);
         };
     }

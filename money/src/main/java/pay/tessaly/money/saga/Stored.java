@@ -56,6 +56,7 @@ public final class Stored {
     public static final int COPIED_POSITIONS = 91;
     public static final int SALE_PAGE = 100;
     public static final int RELEASE_MARK = 101;
+    public static final int DESTINATION = 110;
 
     private Stored() {}
 

@@ -53,7 +53,10 @@ public enum Verdict implements Reply {
     /** The question is in an earlier level's form, which can't be answered any more. */
     JUST_UPGRADED,
     /** The checkout doesn't wait for a payment attempt with this number. */
-    ATTEMPT_NOT_DUE;
+    ATTEMPT_NOT_DUE,
+    /** A seller's destination has another version than the change names. */
+    DESTINATION_CHANGED,
+    PAYOUT_OPEN;
 
     public static final List<Verdict> ALL = List.of(values());
 

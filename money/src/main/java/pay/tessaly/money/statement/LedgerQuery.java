@@ -14,6 +14,7 @@ import pay.tessaly.money.journal.LegId;
 import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.journal.QuarterHours;
 import pay.tessaly.money.journal.Trail;
+import pay.tessaly.money.ledger.Destination;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.ledger.LedgerMark;
 import pay.tessaly.money.pending.Funds;
@@ -80,6 +81,9 @@ public sealed interface LedgerQuery extends Encodable {
     /** Gives the {@link RunFigures} of each. Since V0_7. */
     record OfRuns(List<RunFigures.Asked> runs) implements LedgerQuery {}
 
+    /** Gives a {@link Destination}. Since V0_7. */
+    record DestinationOf(String seller) implements LedgerQuery {}
+
     default Reply answer(Ledger ledger) {
         Journal journal = ledger.journal();
         return switch (this) {
@@ -114,6 +118,10 @@ public sealed interface LedgerQuery extends Encodable {
                 Reply.of(journal.quarterHours().sortBetween(fromMs, toMs, position, gateways));
             case OfRuns(List<RunFigures.Asked> runs) ->
                 Reply.of(out -> out.list(RunFigures.of(ledger, runs), RunFigures::write));
+            case DestinationOf(String seller) -> {
+                Destination found = ledger.destinations().find(seller);
+                yield found == null ? Verdict.NOT_FOUND : Reply.of(found);
+            }
             case Mark() -> Reply.of(ledger.mark());
             case ClosedBefore() -> Reply.of(out -> out.number(journal.closedBeforeMs()));
             case FundsOf(String checkout, String seller, long placedAtMs) ->
@@ -161,6 +169,7 @@ public sealed interface LedgerQuery extends Encodable {
             case SortPeriod(long fromMs, long toMs, long position, int gateways) ->
                 out.number(65).number(fromMs).number(toMs).number(position).number(gateways);
             case ClosedBefore() -> out.number(10);
+            case DestinationOf(String seller) -> out.number(70).text(seller);
             case Mark() -> out.number(11);
             case OfRuns(List<RunFigures.Asked> runs) ->
                 out.number(12).list(runs, (each, to) -> to.text(each.run()).text(each.currency()));
@@ -181,6 +190,7 @@ public sealed interface LedgerQuery extends Encodable {
     static LedgerQuery read(Decoder in) {
         int tag = in.count();
         return switch (tag) {
+            case 70 -> new DestinationOf(in.text());
             case 0 -> new SellerBalances(in.text());
             case 1 ->
                 new StatementPage(
