@@ -8,6 +8,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.money.journal.Deferral;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.io.FileDisk;
 import pay.tessaly.money.journal.Balances;
@@ -23,22 +27,30 @@ import pay.tessaly.money.statement.Span;
 
 /**
  * Prints what a sale's entry costs one replica, on a real history file and index, with no Raft or network. The
- * arguments are an empty folder and the millions of entries. It is in this package to reach the history.
+ * arguments are an empty folder and the millions of entries. A third, such as V0_7, is a feature level at which
+ * every sale is deferred and released. It is in this package to reach the history.
  */
 final class JournalCostBenchmark {
     private static final int SELLERS = 200_000;
     private static final int BATCH_ENTRIES = 200;
+    private static final int BATCH_MS = 10;
+    private static final int DEFERRED_MS = 15_000;
     private static final int ROUND_ENTRIES = 1_000_000;
     private static final int WARM_UP_ROUNDS = 3;
     private static final int PAGES = 2000;
     private static final long START_MS = 1_800_000_000_000L;
 
     private final SplittableRandom random = new SplittableRandom(1);
+    private final @Nullable FeatureLevel deferring;
     private long entries;
     private long nowMs = START_MS;
 
+    private JournalCostBenchmark(@Nullable FeatureLevel deferring) {
+        this.deferring = deferring;
+    }
+
     public static void main(String[] arguments) throws IOException {
-        new JournalCostBenchmark().run(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
+        new JournalCostBenchmark(arguments.length > 2 ? FeatureLevel.valueOf(arguments[2]) : null).run(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
         System.exit(0);
     }
 
@@ -48,6 +60,10 @@ final class JournalCostBenchmark {
         file.prepare(HistoryFile.START);
         History history = new History(file, new Jobs(Runnable::run, Runnable::run, _ -> {}), HistoryFile.START);
         Ledger ledger = ReconciledSagas.ofLedger(1, history, Balances.IN_MEMORY).sagas();
+        if (deferring != null) {
+            ledger.upgrade(deferring);
+        }
+        byte[] releaseDue = new LedgerCommand.ReleaseDue(2 * BATCH_ENTRIES).toBytes();
         long postNs = 0;
         long indexNs = 0;
         for (int round = 0; round < rounds; round++) {
@@ -55,7 +71,13 @@ final class JournalCostBenchmark {
                     .limit(ROUND_ENTRIES / BATCH_ENTRIES)
                     .toList();
             long start = threadNs();
-            commands.forEach(command -> ledger.apply(new Decoder(command), nowMs++, Effects.NONE));
+            commands.forEach(command -> {
+                ledger.apply(new Decoder(command), nowMs, Effects.NONE);
+                if (deferring != null) {
+                    ledger.apply(new Decoder(releaseDue), nowMs, Effects.NONE);
+                }
+                nowMs += BATCH_MS;
+            });
             long posted = threadNs();
             history.flush();
             history.startIndexing().run();
@@ -92,14 +114,19 @@ final class JournalCostBenchmark {
         for (int i = 0; i < BATCH_ENTRIES; i++) {
             String seller = "s-" + (int) (Math.pow(random.nextDouble(), 5) * SELLERS);
             long amount = random.nextLong(500, 8000);
-            batch.add(new Entry(
+            long placedAtMs = START_MS + entries / BATCH_ENTRIES * BATCH_MS - random.nextInt(500, 2000);
+            Entry sale = new Entry(
                     EntryKind.SALE,
                     seller,
                     random.nextInt(10) == 0 ? "EUR" : "USD",
                     new Split(amount, amount / 10, amount / 14),
-                    "c-" + (1_000_000_000 + entries / 4),
+                    deferring == null
+                            ? "c-" + (1_000_000_000 + entries / 4)
+                            : new UUID(random.nextLong(), random.nextLong()).toString(),
                     "",
-                    "op_" + Long.toHexString(random.nextLong() | Long.MIN_VALUE)));
+                    "op_" + Long.toHexString(random.nextLong() | Long.MIN_VALUE),
+                    deferring == null ? null : new Deferral(placedAtMs + DEFERRED_MS));
+            batch.add(deferring != null && deferring.atLeast(FeatureLevel.V0_7) ? sale.placedAt(placedAtMs) : sale);
             entries++;
         }
         return new LedgerCommand.Post(0, entries - BATCH_ENTRIES, batch).toBytes();
