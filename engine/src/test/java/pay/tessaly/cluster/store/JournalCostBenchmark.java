@@ -7,14 +7,14 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.money.journal.Deferral;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.io.FileDisk;
 import pay.tessaly.money.journal.Balances;
+import pay.tessaly.money.journal.Deferral;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Split;
@@ -50,7 +50,8 @@ final class JournalCostBenchmark {
     }
 
     public static void main(String[] arguments) throws IOException {
-        new JournalCostBenchmark(arguments.length > 2 ? FeatureLevel.valueOf(arguments[2]) : null).run(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
+        new JournalCostBenchmark(arguments.length > 2 ? FeatureLevel.valueOf(arguments[2]) : null)
+                .run(Path.of(arguments[0]), Integer.parseInt(arguments[1]));
         System.exit(0);
     }
 

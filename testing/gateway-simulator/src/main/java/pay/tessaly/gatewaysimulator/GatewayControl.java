@@ -57,6 +57,11 @@ public final class GatewayControl implements AutoCloseable {
         await(send("PUT", "/sim/schedule", schedule));
     }
 
+    /** It must be idle. */
+    public void forgetBefore(long epochMs) {
+        await(send("POST", "/sim/forget", Map.of("before_epoch_ms", epochMs)));
+    }
+
     public GatewayStats stats() {
         return read(send("GET", "/sim/stats", null), GatewayStats.class);
     }

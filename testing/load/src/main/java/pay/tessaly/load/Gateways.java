@@ -73,6 +73,10 @@ final class Gateways implements AutoCloseable {
         return true;
     }
 
+    void forgetBefore(long epochMs) {
+        controls.forEach(control -> control.forgetBefore(epochMs));
+    }
+
     Mail mail(long runMs) {
         return new Mail(controls, runMs);
     }

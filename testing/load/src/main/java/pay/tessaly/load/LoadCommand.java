@@ -20,6 +20,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
+import tools.jackson.databind.JsonNode;
 
 /** {@code tpay load}. */
 @Command(
@@ -32,6 +33,7 @@ import picocli.CommandLine.Spec;
         })
 public final class LoadCommand implements Callable<Integer> {
     private static final int NO_VERDICT = 2;
+    private static final int MAX_ROUNDS = 10_000;
     private static final int MAX_THREADS = 256;
 
     @Spec
@@ -70,6 +72,13 @@ public final class LoadCommand implements Callable<Integer> {
             description = "Client threads. By default, as many as the rate needs.")
     private int threads;
 
+    @Option(
+            names = "--rounds",
+            paramLabel = "N",
+            description =
+                    "Play it N times, and audit each round before the next. The gateways forget the earlier ones.")
+    private int rounds = 1;
+
     @Option(names = "--part", paramLabel = "I/N", description = "Play share I of N, counted from 0. Needs --start-at.")
     private String part = "0/1";
 
@@ -77,30 +86,37 @@ public final class LoadCommand implements Callable<Integer> {
     private @Nullable Long startAt;
 
     @Override
-    public Integer call() throws IOException, InterruptedException {
+    public Integer call() throws InterruptedException {
         LoadRun.Options options = checkedOptions();
         try {
             Workload workload = changes.read(file);
             workload.gatewayKeyTtlS()
                     .ifPresent(ttlS -> System.out.println("The gateway will forget keys after " + ttlS
                             + " s; the nodes' --gateway-key-ttl must say the same."));
-            Report report = new LoadRun(
-                            workload,
-                            base,
-                            nodes,
-                            gateways,
-                            secret("TPAY_ADMIN_KEY"),
-                            secret("TPAY_GATEWAY_KEY"),
-                            options)
-                    .run(_ -> {});
-            report.print(System.out);
-            if (json != null) {
-                Files.writeString(json, report.toJson().toPrettyString() + "\n");
+            LoadRun run = new LoadRun(
+                    workload, base, nodes, gateways, secret("TPAY_ADMIN_KEY"), secret("TPAY_GATEWAY_KEY"), options);
+            if (rounds > 1) {
+                Rounds sale = new Rounds();
+                sale.play(run, rounds, System.out, () -> save(sale.toJson()));
+                return sale.verdict().exitCode();
             }
+            Report report = run.run(_ -> {});
+            report.print(System.out);
+            save(report.toJson());
             return report.verdict().exitCode();
         } catch (InvalidWorkloadException | LoadFailure e) {
             spec.commandLine().getErr().println(spec.qualifiedName() + ": " + e.getMessage());
             return NO_VERDICT;
+        }
+    }
+
+    private void save(JsonNode report) {
+        try {
+            if (json != null) {
+                Files.writeString(json, report.toPrettyString() + "\n");
+            }
+        } catch (IOException e) {
+            throw new LoadFailure("can't write " + json + ": " + e, e);
         }
     }
 
@@ -123,6 +139,8 @@ public final class LoadCommand implements Callable<Integer> {
         int count = Integer.parseInt(part.split("/")[1]);
         require(index < count && count <= Part.MAX_COUNT, partForm);
         require(count == 1 || startAt != null, "--part needs --start-at, with the same time for every part");
+        require(rounds >= 1 && rounds <= MAX_ROUNDS, "--rounds must be from 1 to " + MAX_ROUNDS);
+        require(rounds == 1 || startAt == null, "--rounds can't be used with --part or --start-at");
         return new LoadRun.Options(
                 new Part(index, count), threads, startAt == null ? OptionalLong.empty() : OptionalLong.of(startAt));
     }

@@ -11,9 +11,11 @@ import java.util.OptionalLong;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.http.EventLoops;
 import pay.tessaly.http.WebUrls;
 import pay.tessaly.load.audit.Audit;
+import pay.tessaly.load.audit.EarlierRounds;
 import pay.tessaly.load.audit.Outcomes;
 import pay.tessaly.load.exchange.Peers;
 import pay.tessaly.load.history.Findings;
@@ -68,7 +70,7 @@ public final class LoadRun {
         public static final Options ALONE = new Options(Part.WHOLE, 0, OptionalLong.empty());
     }
 
-    private final Workload workload;
+    private Workload workload;
     private final double base;
     private final List<URI> nodeUrls;
     private final List<URI> gatewayUrls;
@@ -77,6 +79,13 @@ public final class LoadRun {
     private final Options options;
     private final List<Scoring.Fault> faults = new CopyOnWriteArrayList<>();
     private final List<Period> periods = new CopyOnWriteArrayList<>();
+
+    private final EarlierRounds earlier = new EarlierRounds();
+
+    // Of the last round, if there was one.
+    private @Nullable RunClock lastClock;
+    private long lastAuditUs;
+    private String shopKey = "";
 
     public LoadRun(
             Workload workload,
@@ -129,6 +138,19 @@ public final class LoadRun {
         }
     }
 
+    /** Plays the workload once more, or for the first time. The gateways first forget what was settled before the last round. */
+    Report runNextRound(Listener listener) throws InterruptedException {
+        if (lastClock != null) {
+            workload = workload.withSeed(workload.seed() + 1);
+            try (Gateways gateways = new Gateways(gatewayUrls, gatewayKey)) {
+                gateways.forgetBefore(lastClock.originEpochUs() / 1000);
+            } catch (UncheckedIOException e) {
+                throw new LoadFailure(String.valueOf(e.getMessage()), e);
+            }
+        }
+        return run(listener);
+    }
+
     private Report run(Listener listener, int workers, EventLoopGroup loops, Gateways gateways)
             throws IOException, InterruptedException {
 
@@ -161,12 +183,18 @@ public final class LoadRun {
         }
         GatewayCounts counts = gateways.counts().since(before);
         long auditStartUs = clock.nowUs();
+        if (lastClock != null) {
+            earlier.startRound(clock.fromEpochUs(lastClock.originEpochUs() + lastAuditUs));
+        }
+        lastClock = clock;
+        lastAuditUs = auditStartUs;
         Outcomes outcomes = Audit.run(
                 history,
                 gateways.records(clock),
                 new RemoteLedger(nodes, clock, loops, AUDIT_PATIENCE),
                 Peers.enrolled(options.part(), gateways.mail(runMs)),
-                clock.skewUs());
+                clock.skewUs(),
+                earlier);
         noteWhatWasNotPlayed(history.findings());
         return new Scoring(history, measured, outcomes, counts, List.copyOf(faults), List.copyOf(periods))
                 .report((clock.nowUs() - auditStartUs) / 1e6);
@@ -175,16 +203,18 @@ public final class LoadRun {
     private Nodes nodesFor(long runMs, EventLoopGroup loops) throws IOException, InterruptedException {
         Realism realism = workload.client().realism();
         var cluster = new RemoteLedger(new Nodes(nodeUrls, adminKey), RunClock.startingAt(0, 0), loops, AUDIT_PATIENCE);
-        String shopKey = realism.storedKey()
-                ? cluster.makeShopKey("load-" + runMs + '-' + options.part().index())
-                : adminKey;
+        if (shopKey.isEmpty()) {
+            shopKey = realism.storedKey()
+                    ? cluster.makeShopKey("load-" + runMs + '-' + options.part().index())
+                    : adminKey;
+        }
         return new Nodes(nodeUrls, adminKey, shopKey, cluster.era(), realism.huffman());
     }
 
     /** If the ledger is behind with them, the audit goes on waiting while the journal grows. */
     private void awaitReleases(RunClock clock, Listener listener) throws InterruptedException {
         Realism realism = workload.client().realism();
-        if (realism.deferred() > 0) {
+        if (realism.deferred() > 0 && !realism.fundsStayPending()) {
             listener.progress("Waiting for the last pending funds to fall due");
             TimeUnit.MICROSECONDS.sleep(
                     workload.durationUs() + (long) (realism.deferredForS() * 1e6) + RELEASE_WITHIN_US - clock.nowUs());

@@ -38,7 +38,7 @@ final class Book {
     private final TextIndex faultedReferences;
 
     Book(long salt, int stripes) {
-        ids = new OperationIds(HashCommon.murmurHash3(salt + 1));
+        ids = new OperationIds(HashCommon.murmurHash3(salt + 1), log);
         feed = new SettlementFeed(log, ids);
         byReference = new TextIndex(stripes);
         faultedReferences = new TextIndex(stripes);
@@ -49,7 +49,7 @@ final class Book {
     @Nullable
     Operation find(String id) {
         int handle = ids.handle(id);
-        return handle != 0 && log.get(handle).isReal() ? log.get(handle) : null;
+        return handle != 0 && log.keeps(handle) && log.get(handle).isReal() ? log.get(handle) : null;
     }
 
     Operation require(String id, OperationType type) {
@@ -222,7 +222,7 @@ final class Book {
     List<Operation> withReference(String reference) {
         List<Operation> found = new ArrayList<>();
         for (int next = byReference.get(reference);
-                next != 0;
+                next != 0 && log.keeps(next);
                 next = log.get(next).earlierWithReference()) {
             found.add(log.get(next));
         }
@@ -281,6 +281,32 @@ final class Book {
         return familyLocks[Math.floorMod(HashCommon.mix(root(operation).handle()), familyLocks.length)];
     }
 
+    /**
+     * Forgets the oldest pages, up to the first with an operation that is open, was made at this time or later, or has a row that
+     * nobody has read. Returns whether it forgot any.
+     */
+    boolean forgetBefore(long timeUs) {
+        int end = log.firstPage();
+        int limit = Math.min(feed.firstUnreadPage(), log.pages() - 1);
+        while (end < limit && log.page(end).stream().allMatch(each -> each.createdUs() < timeUs && isSettled(each))) {
+            end++;
+        }
+        // Another dialect keeps records of its own, which name the operations.
+        if (!log.canStartAt(end) || ids.isRenamed()) {
+            return false;
+        }
+        feed.forgetBefore(end);
+        log.forgetBefore(end);
+        byReference.retain(log::keeps);
+        return true;
+    }
+
+    private boolean isSettled(Operation operation) {
+        return (!operation.isReal() || has(operation, Mark.ANSWERED))
+                && status(operation) != OperationStatus.PENDING
+                && !isOpenHold(operation);
+    }
+
     void save(DataOutput out) throws IOException {
         log.save(out);
         feed.save(out);
@@ -294,7 +320,7 @@ final class Book {
         feed.load(in);
         byReference.load(in);
         faultedReferences.load(in);
-        for (int page = 0; page < log.pages(); page++) {
+        for (int page = log.firstPage(); page < log.pages(); page++) {
             for (Operation operation : log.page(page)) {
                 if (!operation.has(Mark.ANSWERED)) {
                     endFirstCall(operation, !operation.isReal(), nowUs);

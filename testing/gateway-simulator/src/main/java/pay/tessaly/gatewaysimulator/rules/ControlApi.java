@@ -28,6 +28,8 @@ final class ControlApi {
 
     record Switch(@Nullable Boolean enabled) {}
 
+    record Forget(long beforeEpochMs) {}
+
     record Ids(int length) {}
 
     record Breaks(@Nullable List<FeedBreak.Kind> kinds) {}
@@ -60,6 +62,7 @@ final class ControlApi {
             case "PUT /sim/key-check" -> turn(request, gateway::checkKeys);
             case "PUT /sim/dispute-check" -> turn(request, enabled -> gateway.book.declinesDisputedRefunds = enabled);
             case "PUT /sim/ids" -> lengthen(body(request, Ids.class));
+            case "POST /sim/forget" -> forget(body(request, Forget.class));
             case "GET /sim/stats" -> json(gateway.stats());
             case "GET /sim/operations" -> dump(Query.of(request));
             case "POST /sim/mailbox" ->
@@ -133,6 +136,14 @@ final class ControlApi {
 
     private Response lengthen(Ids wanted) {
         gateway.book.ids.lengthenTo(wanted.length);
+        return json(wanted);
+    }
+
+    private Response forget(Forget wanted) {
+        if (gateway.forgetBefore(Math.clamp(wanted.beforeEpochMs, 0, Long.MAX_VALUE / 1000) * 1000)) {
+            // Only a full collection frees the record's memory, which lies outside the heap.
+            Thread.startVirtualThread(System::gc);
+        }
         return json(wanted);
     }
 

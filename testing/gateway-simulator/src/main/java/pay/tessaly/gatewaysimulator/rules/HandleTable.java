@@ -5,6 +5,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.function.IntPredicate;
 
 /**
  * An open-addressed table from 64-bit hashes to handles, for one thread at a time. It lives outside the heap, so that
@@ -29,7 +30,7 @@ final class HandleTable {
         boolean added = table.getInt(at + Long.BYTES) == 0;
         table.putLong(at, hash).putInt(at + Long.BYTES, handle);
         if (added && ++size > slots() / 5 * 4) {
-            grow();
+            rebuild(slots() / 2 * 3, _ -> true);
         }
     }
 
@@ -37,12 +38,16 @@ final class HandleTable {
         return size == 0;
     }
 
-    private void grow() {
+    void retain(IntPredicate isKept) {
+        rebuild(slots(), isKept);
+    }
+
+    private void rebuild(int slots, IntPredicate isKept) {
         ByteBuffer old = table;
-        table = ByteBuffer.allocateDirect(slots() / 2 * 3 * SLOT_BYTES).order(ByteOrder.nativeOrder());
+        table = ByteBuffer.allocateDirect(slots * SLOT_BYTES).order(ByteOrder.nativeOrder());
         size = 0;
         for (int at = 0; at < old.capacity(); at += SLOT_BYTES) {
-            if (old.getInt(at + Long.BYTES) != 0) {
+            if (old.getInt(at + Long.BYTES) != 0 && isKept.test(old.getInt(at + Long.BYTES))) {
                 put(old.getLong(at), old.getInt(at + Long.BYTES));
             }
         }

@@ -24,12 +24,14 @@ final class OperationIds {
     private static final int LENGTH_MAX = 1000;
 
     private final long salt;
+    private final OperationLog log;
     private final Map<Integer, String> names = new ConcurrentHashMap<>();
     private final Map<String, Integer> named = new ConcurrentHashMap<>();
     private volatile int length = LENGTH;
     private volatile @Nullable String otherPrefix;
 
-    OperationIds(long salt) {
+    OperationIds(long salt, OperationLog log) {
+        this.log = log;
         this.salt = salt;
     }
 
@@ -48,6 +50,10 @@ final class OperationIds {
     /** From now on ids have this prefix, unless they are given a {@link #name}. */
     void rename(String prefix) {
         otherPrefix = prefix;
+    }
+
+    boolean isRenamed() {
+        return otherPrefix != null;
     }
 
     void name(int handle, String id) {
@@ -69,7 +75,7 @@ final class OperationIds {
     }
 
     private String ownId(int handle) {
-        long number = HashCommon.mix(salt ^ Integer.toUnsignedLong(handle));
+        long number = HashCommon.mix(salt ^ log.serialOf(handle));
         long check = HashCommon.murmurHash3(number);
         byte[] id = Arrays.copyOf(PREFIX.getBytes(US_ASCII), length);
         Arrays.fill(id, LENGTH, id.length, (byte) 'x');

@@ -43,7 +43,8 @@ record OperationJson(Book book) {
         return new Response(200, Headers.JSON, object(json -> array(json, "operations", operations)));
     }
 
-    Response holds(int page) {
+    Response holds(int asked) {
+        int page = Math.max(asked, book.log.firstPage());
         return new Response(200, Headers.JSON, object(json -> {
             json.writeArrayPropertyStart("references");
             book.log.page(page).stream()

@@ -58,10 +58,11 @@ final class OwnProtocol implements Dialect {
     /** Each row is written with its operation's outcome, so the feed is always whole. */
     private Response settlements(long after, int limit) {
         String watermark = Instant.ofEpochMilli(worker.nowUs() / 1000).toString();
-        return new Response(
-                200,
-                Headers.of("content-type", "text/csv; charset=utf-8", "tpay-watermark", watermark),
-                book.feed.csv(after, limit));
+        byte[] rows = book.feed.csvIfKept(after, limit);
+        return rows == null
+                ? new Refusal(410, "forgotten", "these rows are forgotten").response()
+                : new Response(
+                        200, Headers.of("content-type", "text/csv; charset=utf-8", "tpay-watermark", watermark), rows);
     }
 
     /** A read has no effect until it finishes, when it shows the state of that moment. */

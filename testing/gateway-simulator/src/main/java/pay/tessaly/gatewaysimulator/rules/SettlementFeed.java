@@ -32,6 +32,12 @@ final class SettlementFeed {
     private final ArrayDeque<FeedBreak.Kind> waiting = new ArrayDeque<>();
     private final List<FeedBreak> planted = new ArrayList<>();
     private long size;
+
+    /** Rows before this are forgotten. */
+    private long firstRow;
+
+    /** The very first row as it was served, once it is forgotten. A reader knows the feed by it. */
+    private String firstPage = "";
     /** Rows before this have been read or hold a break. */
     private long fixedRows;
 
@@ -99,12 +105,45 @@ final class SettlementFeed {
         return size;
     }
 
-    /** The operation in a row, counting from 0, or null past the end. */
-    synchronized @Nullable Operation operationAt(long row) {
-        return row < size ? log.get(Math.abs(handleAt(row))) : null;
+    /** What {@link #csv} gives, or null if some of those rows are forgotten. */
+    byte @Nullable [] csvIfKept(long afterSeq, int limit) {
+        synchronized (this) {
+            if (afterSeq < firstRow) {
+                return afterSeq == 0 && limit == 1 ? firstPage.getBytes(UTF_8) : null;
+            }
+        }
+        return csv(afterSeq, limit);
     }
 
-    byte[] csv(long afterSeq, int limit) {
+    /** The oldest page of the log that has the operation of a row which nobody has read. */
+    synchronized int firstUnreadPage() {
+        int page = Integer.MAX_VALUE;
+        for (long row = fixedRows; row < size; row++) {
+            page = Math.min(page, log.pageOf(Math.abs(handleAt(row))));
+        }
+        return page;
+    }
+
+    /** Forgets the rows up to the last whose operation is before this page of the log. */
+    synchronized void forgetBefore(int logPage) {
+        long first = firstRow;
+        firstPage = first == 0 ? new String(csv(0, 1), UTF_8) : firstPage;
+        for (long row = first; row < size; row++) {
+            firstRow = log.pageOf(Math.abs(handleAt(row))) < logPage ? row + 1 : firstRow;
+        }
+        for (long page = first / PAGE_ROWS; page < firstRow / PAGE_ROWS; page++) {
+            pages.set((int) page, new IntArrayList());
+        }
+    }
+
+    /** The operation in a row, counting from 0, or null if it is forgotten or past the end. */
+    synchronized @Nullable Operation operationAt(long row) {
+        return row >= firstRow && row < size && log.keeps(Math.abs(handleAt(row)))
+                ? log.get(Math.abs(handleAt(row)))
+                : null;
+    }
+
+    private byte[] csv(long afterSeq, int limit) {
         var csv = new StringBuilder(HEADER);
         for (Row row : read(afterSeq, limit)) {
             Operation operation = log.get(Math.abs(row.handle));
@@ -123,7 +162,7 @@ final class SettlementFeed {
 
     synchronized List<Row> read(long afterSeq, int limit) {
         List<Row> rows = new ArrayList<>();
-        for (long row = afterSeq; row < size && rows.size() < limit; row++) {
+        for (long row = Math.max(afterSeq, firstRow); row < size && rows.size() < limit; row++) {
             rows.add(new Row(row + 1, handleAt(row), misprints.get(row)));
             fixedRows = Math.max(fixedRows, row + 1);
         }
@@ -163,16 +202,30 @@ final class SettlementFeed {
 
     /** The rows stay as they were read. Breaks that have yet to be planted are dropped. */
     synchronized void save(DataOutput out) throws IOException {
+        if (firstRow > 0) {
+            out.writeLong(-firstRow);
+            out.writeUTF(firstPage);
+        }
         out.writeLong(size);
-        for (long row = 0; row < size; row++) {
+        for (long row = firstRow; row < size; row++) {
             out.writeInt(handleAt(row));
             out.writeUTF(misprints.containsKey(row) ? misprints.get(row).name() : "");
         }
     }
 
     synchronized void load(DataInput in) throws IOException {
-        fixedRows = in.readLong();
-        for (long row = 0; row < fixedRows; row++) {
+        long first = in.readLong();
+        firstRow = Math.max(0, -first);
+        firstPage = first < 0 ? in.readUTF() : "";
+        fixedRows = first < 0 ? in.readLong() : first;
+        while (pages.size() < firstRow / PAGE_ROWS) {
+            pages.add(new IntArrayList());
+            size += PAGE_ROWS;
+        }
+        while (size < firstRow) {
+            push(0);
+        }
+        for (long row = firstRow; row < fixedRows; row++) {
             push(in.readInt());
             String misprint = in.readUTF();
             if (!misprint.isEmpty()) {

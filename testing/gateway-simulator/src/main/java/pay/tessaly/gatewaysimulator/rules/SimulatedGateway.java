@@ -156,8 +156,9 @@ public final class SimulatedGateway {
         return counters.snapshot(book.log.realCount());
     }
 
-    /** A page of the true record, in the order of creation. Pages count from 0. */
-    public DumpPage dump(int page) {
+    /** A page of the true record, in the order of creation. Pages count from 0, which is the oldest that isn't forgotten. */
+    public DumpPage dump(int number) {
+        int page = Math.clamp((long) book.log.firstPage() + number, 0, Integer.MAX_VALUE - 1);
         boolean more = page + 1 < book.log.pages();
         return new DumpPage(
                 book.log.page(page).stream()
@@ -165,6 +166,15 @@ public final class SimulatedGateway {
                         .map(book::describe)
                         .toList(),
                 more);
+    }
+
+    /** Forgets what was settled before this time, with its keys and rows, so that a long sale takes no more memory than a short one. */
+    boolean forgetBefore(long timeUs) {
+        boolean hasForgotten = book.forgetBefore(timeUs);
+        if (hasForgotten) {
+            keys.retain(book.log::keeps);
+        }
+        return hasForgotten;
     }
 
     Conditions conditions() {

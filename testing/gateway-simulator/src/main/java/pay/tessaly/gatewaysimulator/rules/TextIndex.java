@@ -5,6 +5,7 @@ import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 
 /**
@@ -35,6 +36,15 @@ final class TextIndex {
             int handle = change.applyAsInt(stripe.get(hash));
             stripe.put(hash, handle);
             return handle;
+        }
+    }
+
+    /** Drops the texts whose handles fail the test. */
+    void retain(IntPredicate isKept) {
+        for (HandleTable stripe : stripes) {
+            synchronized (stripe) {
+                stripe.retain(isKept);
+            }
         }
     }
 

@@ -20,9 +20,15 @@ public final class Audit {
     private Audit() {}
 
     /** @throws IOException if a gateway's record can't be read; a ledger that can't is a broken promise */
-    public static Outcomes run(History history, List<GatewayRecord> records, Ledger ledger, Peers peers, long skewUs)
+    public static Outcomes run(
+            History history,
+            List<GatewayRecord> records,
+            Ledger ledger,
+            Peers peers,
+            long skewUs,
+            EarlierRounds earlier)
             throws IOException, InterruptedException {
-        GatewayFacts gateway = new GatewayFacts(history);
+        GatewayFacts gateway = new GatewayFacts(history, earlier.aloneSinceUs());
         // The shares make up one record only if all are read after the last part has stopped.
         peers.awaitAll();
         if (history.plan().workload().client().paymentMethods().isEmpty()) {
@@ -35,10 +41,10 @@ public final class Audit {
             }
         }
 
-        JournalFacts journal = new JournalFacts(history, gateway, skewUs);
+        JournalFacts journal = new JournalFacts(history, gateway, skewUs, earlier.aloneSinceUs());
         LedgerAudit books = new LedgerAudit(history, journal, ledger, peers);
         try {
-            books.run();
+            books.run(earlier);
         } catch (IOException e) {
             journal.markPartlyRead();
             history.findings()
@@ -54,6 +60,7 @@ public final class Audit {
                                     + " entries were made during the run for ids that are not its own, so it can't vouch for them; is another client writing?");
         }
 
+        earlier.checkSample(history, ledger);
         gateway.market.check(journal.isWhole(), skewUs);
         long[] checkoutFinalUs = new long[history.plan().checkouts()];
         Arrays.parallelSetAll(checkoutFinalUs, new CheckoutAudit(history, gateway, journal, skewUs)::check);

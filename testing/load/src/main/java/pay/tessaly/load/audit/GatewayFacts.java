@@ -30,13 +30,15 @@ final class GatewayFacts {
 
     private final History history;
     private final Plan plan;
+    private final long aloneSinceUs;
     private final long[] voidedUs;
     private final long[] firstCaptureUs;
     private final Map<Integer, List<Span>> followedSpans = new ConcurrentHashMap<>();
     private final LongAdder operations = new LongAdder();
     private final LongAdder strangers = new LongAdder();
 
-    GatewayFacts(History history) {
+    GatewayFacts(History history, long aloneSinceUs) {
+        this.aloneSinceUs = aloneSinceUs;
         this.history = history;
         plan = history.plan();
         market = new MarketFacts(history);
@@ -69,7 +71,7 @@ final class GatewayFacts {
         if (number == Ids.MALFORMED) {
             history.findings().broken(Promise.ONCE, "nobody asked for " + operation);
         } else if (number == Ids.OTHER_RUN) {
-            strangers.add(operation.createdUs() > 0 ? 1 : 0);
+            strangers.add(operation.createdUs() > aloneSinceUs ? 1 : 0);
         } else if (number != Ids.OTHER_PART) {
             operations.increment();
             if (isTransfer) {

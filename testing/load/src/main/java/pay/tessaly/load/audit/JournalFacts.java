@@ -29,6 +29,7 @@ final class JournalFacts {
     private final Plan plan;
     private final GatewayFacts gateway;
     private final long skewUs;
+    private final long aloneSinceUs;
     private final Counts ofLegs;
     private final Counts ofTransfers;
     private final AtomicLongArray lastPostedUs;
@@ -56,7 +57,8 @@ final class JournalFacts {
         }
     }
 
-    JournalFacts(History history, GatewayFacts gateway, long skewUs) {
+    JournalFacts(History history, GatewayFacts gateway, long skewUs, long aloneSinceUs) {
+        this.aloneSinceUs = aloneSinceUs;
         this.history = history;
         this.gateway = gateway;
         this.skewUs = skewUs;
@@ -79,7 +81,7 @@ final class JournalFacts {
                 : plan.ids().number(transferId, history.transferCount());
         EntryKind kind = EntryKind.named(entry.kind());
         if (number == Ids.OTHER_RUN) {
-            strangers.add(entry.postedUs() > 0 ? 1 : 0);
+            strangers.add(entry.postedUs() > aloneSinceUs ? 1 : 0);
             return unclaimed(entry);
         }
         if (number == Ids.OTHER_PART) {

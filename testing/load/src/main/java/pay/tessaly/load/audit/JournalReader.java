@@ -1,5 +1,7 @@
 package pay.tessaly.load.audit;
 
+import static pay.tessaly.load.history.RunClock.NEVER;
+
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -52,6 +54,28 @@ final class JournalReader {
         this.facts = facts;
         this.posted = posted;
         this.findings = findings;
+    }
+
+    /** Every read of this round must include what an earlier round's audit has seen. */
+    void goOnFrom(EarlierRounds.Share earlier) {
+        cursor = earlier.cursor();
+        earlier.totals().forEach((account, totals) -> {
+            Book book = new Book(posted.of(account));
+            book.debits = totals.debits();
+            book.credits = totals.credits();
+            if (book.reads != null) {
+                var always = new Visibility(-NEVER, -NEVER);
+                book.reads.add(new Posting(account.name(), book.debits, 0), always);
+                book.reads.add(new Posting(account.name(), 0, book.credits), always);
+            }
+            books.put(account, book);
+        });
+    }
+
+    EarlierRounds.Share soFar() {
+        Map<Account, Totals> totals = new HashMap<>();
+        books.forEach((account, book) -> totals.put(account, book.totals()));
+        return new EarlierRounds.Share(cursor, totals);
     }
 
     void catchUp(Ledger ledger, Peers.Outlet<JournalEntry> owners) throws IOException, InterruptedException {

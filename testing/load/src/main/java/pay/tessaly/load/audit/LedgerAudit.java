@@ -41,7 +41,7 @@ final class LedgerAudit {
         balances = new BalanceAudit(history);
     }
 
-    void run() throws IOException, InterruptedException {
+    void run(EarlierRounds earlier) throws IOException, InterruptedException {
         PostedSums posted = new PostedSums(balances.exchangeQuestions(peers));
         Part self = peers.self();
         int each = self.count() == 1 ? READERS_ALONE : READERS_A_PART;
@@ -49,6 +49,7 @@ final class LedgerAudit {
                 .mapToObj(reader -> new JournalReader(
                         reader * self.count() + self.index(), each * self.count(), findings, facts, posted))
                 .toList();
+        IntStream.range(0, each).forEach(reader -> readers.get(reader).goOnFrom(earlier.takeShare(reader)));
         catchUp();
         long giveUpNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(MAX_WAIT_FOR_REST_S);
         while (!compareTotalsAtRest()) {
@@ -57,6 +58,8 @@ final class LedgerAudit {
                 break;
             }
         }
+        IntStream.range(0, each)
+                .forEach(reader -> earlier.keepShare(reader, readers.get(reader).soFar()));
         peers.shuffle(PostedSums.Answer.class, posted::answer, balances::add);
         balances.check();
         long repeats =

@@ -54,8 +54,11 @@ final class TimedFunds {
                 };
     }
 
-    /** Whether the leg waited if it had to, and has nothing pending now that its time has passed. */
+    /** Whether the leg waited if it had to, and has nothing pending if its time has passed. */
     boolean isSettled(int leg) {
-        return !plan.isDeferred(leg) || pending[leg] == 0;
+        return !plan.isDeferred(leg)
+                || (plan.workload().client().realism().fundsStayPending()
+                        ? pending[leg] != UNDEFERRED
+                        : pending[leg] == 0);
     }
 }

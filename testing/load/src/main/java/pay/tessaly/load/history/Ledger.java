@@ -18,5 +18,8 @@ public interface Ledger {
     /** By currency. */
     Map<String, Totals> trialBalance() throws IOException;
 
+    /** The {@code status} of each of these checkouts, all of which must exist. */
+    List<String> statuses(List<String> checkouts) throws IOException;
+
     List<Totals> totals(List<Account> accounts) throws IOException;
 }

@@ -21,7 +21,6 @@ public final class Ids {
     private static final int RUN_LENGTH = 7;
 
     private static final int UUID_LENGTH = 36;
-    private static final int UUID_RUN_START = 18;
 
     private final boolean areUuids;
     private final String run;
@@ -33,7 +32,7 @@ public final class Ids {
         this.part = part;
         this.areUuids = areUuids;
         salt = HashCommon.murmurHash3(runMs);
-        run = areUuids ? new UUID(0, salt).toString().substring(UUID_RUN_START) : lastDigits(runMs, RUN_LENGTH);
+        run = lastDigits(runMs, RUN_LENGTH);
     }
 
     private static String lastDigits(long value, int length) {
@@ -62,7 +61,26 @@ public final class Ids {
 
     public String of(int number) {
         long scrambled = HashCommon.mix(salt ^ ((long) part.index() << Integer.SIZE | number));
-        return areUuids ? new UUID(scrambled, salt).toString() : lastDigits(scrambled, SCRAMBLED_LENGTH) + run;
+        return areUuids
+                ? new UUID(scrambled, lowHalfFor(scrambled)).toString()
+                : lastDigits(scrambled, SCRAMBLED_LENGTH) + run;
+    }
+
+    /** It names the run. If it were the same in every id, a history would compress better than a real one. */
+    private long lowHalfFor(long highHalf) {
+        return salt ^ HashCommon.murmurHash3(highHalf);
+    }
+
+    private boolean isOfRun(String id) {
+        if (!areUuids) {
+            return id.endsWith(run);
+        }
+        try {
+            UUID uuid = id.length() == UUID_LENGTH ? UUID.fromString(id) : null;
+            return uuid != null && uuid.getLeastSignificantBits() == lowHalfFor(uuid.getMostSignificantBits());
+        } catch (IllegalArgumentException _) {
+            return false;
+        }
     }
 
     public String shopper(int shopper) {
@@ -84,7 +102,7 @@ public final class Ids {
 
     /** Whether it is the id of a marketplace order of any part of this run. */
     public boolean isMarketOrder(String id) {
-        return id.startsWith(MARKET) && id.endsWith(run);
+        return id.startsWith(MARKET) && isOfRun(id.substring(MARKET.length()));
     }
 
     /** The part that an operation or an entry belongs to. Either id may be empty. */
@@ -109,7 +127,7 @@ public final class Ids {
 
     /** The number in one of this part's ids, which is below {@code limit}; otherwise a negative constant. */
     public int number(String id, int limit) {
-        if (!id.endsWith(run)) {
+        if (!isOfRun(id)) {
             return OTHER_RUN;
         }
         if (id.length() != (areUuids ? UUID_LENGTH : SCRAMBLED_LENGTH + RUN_LENGTH)) {

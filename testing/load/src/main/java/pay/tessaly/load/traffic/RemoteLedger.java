@@ -29,7 +29,7 @@ import pay.tessaly.load.history.Totals;
 /** Reads the books through the public API, trying other nodes for a while when one fails. */
 public final class RemoteLedger implements Ledger {
     private static final int PAGE_ENTRIES = 2000;
-    private static final int MAX_OPEN_ACCOUNT_READS = 500;
+    private static final int MAX_OPEN_READS = 500;
     private static final long TIMEOUT_MS = 20_000;
     private static final long RETRY_MS = 300;
 
@@ -144,18 +144,30 @@ public final class RemoteLedger implements Ledger {
 
     @Override
     public List<Totals> totals(List<Account> accounts) throws IOException {
-        List<String> targets = accounts.stream()
-                .map(account -> Accounts.path(account.name(), account.currency()))
-                .toList();
+        return getAll(
+                accounts.stream()
+                        .map(account -> Accounts.path(account.name(), account.currency()))
+                        .toList(),
+                Json::account);
+    }
+
+    @Override
+    public List<String> statuses(List<String> checkouts) throws IOException {
+        return getAll(
+                checkouts.stream().map(id -> "/v1/checkouts/" + id).toList(),
+                body -> Json.MAPPER.readTree(body).required("status").stringValue());
+    }
+
+    private <T> List<T> getAll(List<String> targets, Function<byte[], T> parser) throws IOException {
         List<CompletableFuture<Answer>> reads = new ArrayList<>();
-        List<Totals> totals = new ArrayList<>();
+        List<T> answers = new ArrayList<>();
         for (int index = 0; index < targets.size(); index++) {
-            while (reads.size() < Math.min(targets.size(), index + MAX_OPEN_ACCOUNT_READS)) {
+            while (reads.size() < Math.min(targets.size(), index + MAX_OPEN_READS)) {
                 reads.add(get(targets.get(reads.size())));
             }
-            totals.add(await(targets.get(index), reads.get(index), Json::account));
+            answers.add(await(targets.get(index), reads.get(index), parser));
         }
-        return totals;
+        return answers;
     }
 
     private static <T> T await(String target, CompletableFuture<Answer> read, Function<byte[], T> parser)

@@ -19,14 +19,30 @@ public record Realism(
         boolean huffman,
         boolean toOwners) {
     private static final int MAX_METADATA_FIELDS = 10;
-    private static final int MAX_DEFERRED_S = 600;
+
+    /** A run waits so long for its last funds. */
+    private static final int MAX_AWAITED_S = 600;
+
+    private static final int DAY_S = 86_400;
+    private static final int MAX_DEFERRED_S = 365 * DAY_S;
+
+    /** Whether they outlast the run, and pile up as in a real sale. Otherwise the run waits for them, and audits their releases. */
+    public boolean fundsStayPending() {
+        return deferredForS > MAX_AWAITED_S;
+    }
 
     static Realism read(Fields fields) {
+        double deferredForS =
+                fields.optional("deferred_for_s", 0, MAX_DEFERRED_S).orElse(0);
+        if (deferredForS > MAX_AWAITED_S && deferredForS < DAY_S) {
+            throw new InvalidWorkloadException("deferred_for_s must be at most " + MAX_AWAITED_S
+                    + ", for funds that the run waits for, or at least " + DAY_S + ", for funds that outlast it");
+        }
         return new Realism(
                 fields.flag("uuids"),
                 fields.has("metadata_fields") ? (int) fields.whole("metadata_fields", 0, MAX_METADATA_FIELDS) : 0,
                 fields.share("deferred"),
-                fields.optional("deferred_for_s", 0, MAX_DEFERRED_S).orElse(0),
+                deferredForS,
                 fields.flag("stored_key"),
                 fields.flag("tls"),
                 fields.flag("huffman"),

@@ -39,6 +39,10 @@ final class Sale implements Ledger {
     final List<JournalEntry> journal = new ArrayList<>();
     final Map<String, Totals> misreadAccounts = new HashMap<>();
 
+    /** What the cluster shows of earlier rounds' checkouts. It lacks any other. */
+    final Map<String, String> statuses = new HashMap<>();
+
+    EarlierRounds earlier = new EarlierRounds();
     boolean isJournalDown;
 
     /** For the payouts and refunds that follow. */
@@ -53,8 +57,12 @@ final class Sale implements Ledger {
     }
 
     Sale(String client, double base, Part part) {
+        this(client, base, part, 1);
+    }
+
+    Sale(String client, double base, Part part, long runMs) {
         String fields = "\"currencies\": {\"USD\": 1}, \"sellers\": {\"count\": 1000000}, \"client\": {" + client + "}";
-        plan = new Plan(Workloads.with(fields), base, part, 2, 1);
+        plan = new Plan(Workloads.with(fields), base, part, 2, runMs);
         history = new History(plan);
     }
 
@@ -63,7 +71,7 @@ final class Sale implements Ledger {
     }
 
     Outcomes audit(Peers peers) throws IOException, InterruptedException {
-        return Audit.run(history, List.of(recordOf(operations), recordOf(atSecondGateway)), this, peers, 1000);
+        return Audit.run(history, List.of(recordOf(operations), recordOf(atSecondGateway)), this, peers, 1000, earlier);
     }
 
     private static Audit.GatewayRecord recordOf(List<GatewayOperation> operations) {
@@ -302,6 +310,14 @@ final class Sale implements Ledger {
     @Override
     public Map<String, Totals> trialBalance() {
         return Map.of("USD", sum(postings()));
+    }
+
+    @Override
+    public List<String> statuses(List<String> checkouts) throws IOException {
+        if (!statuses.keySet().containsAll(checkouts)) {
+            throw new IOException("404");
+        }
+        return checkouts.stream().map(id -> statuses.getOrDefault(id, "")).toList();
     }
 
     @Override

@@ -11,19 +11,24 @@ import pay.tessaly.load.history.JournalEntry.Posting;
 import pay.tessaly.load.history.Promise;
 
 class TimedFundsTest {
-    private final Sale sale = new Sale("\"realism\": {\"uuids\": true, \"deferred\": 1, \"deferred_for_s\": 5}");
+    private Sale sale;
 
     @ParameterizedTest
     @CsvSource(textBlock = """
-            # deferred, released, early by us, short by, broken
-            true,  true,  0,    0, ''
-            false, false, 0,    0, ENTRIES
-            true,  false, 0,    0, ENTRIES
-            true,  true,  5000, 0, OVERDRAFT
-            true,  true,  0,    1, OVERDRAFT
+            # for s, deferred, released, early by us, short by, broken
+            5,     true,  true,  0,    0, ''
+            5,     false, false, 0,    0, ENTRIES
+            5,     true,  false, 0,    0, ENTRIES
+            5,     true,  true,  5000, 0, OVERDRAFT
+            5,     true,  true,  0,    1, OVERDRAFT
+            86400, true,  false, 0,    0, ''
+            86400, false, false, 0,    0, ENTRIES
+            86400, true,  true,  5000, 0, OVERDRAFT
+            86400, true,  false, 0,    1, OVERDRAFT
             """)
     void allOfALegsProceedsWaitUntilTheirTime(
-            boolean defers, boolean releases, long earlyUs, long shortBy, String broken) throws Exception {
+            int forS, boolean defers, boolean releases, long earlyUs, long shortBy, String broken) throws Exception {
+        sale = new Sale("\"realism\": {\"uuids\": true, \"deferred\": 1, \"deferred_for_s\": " + forS + '}');
         sale.complete(0);
         for (int leg = 0; leg < sale.plan.endLeg(0); leg++) {
             long amount = sale.plan.amount(leg) - sale.plan.fee(leg) - sale.plan.tax(leg) - shortBy;
