@@ -10,11 +10,11 @@ plant sweep-forgotten finance finance/Sweep 'sweep.pending.addAll(in.list(Decode
 
 # The books.
 plant held-for-good reconcile checkout/Refund 'context.clawbacks().review(Saga.ownerOf(key), seller, context);' ''
-plant won-before-lost reconcile checkout/Clawbacks ' + Math.min(0, balance.chargedBack)' ''
+plant won-before-lost reconcile checkout/LegReview ' + Math.min(0, balance.chargedBack)' ''
 plant reversal-at-full-price reconcile reconcile/Booked 'amount - step.withheld()' amount
 plant reversed-leg-goes-back faults checkout/Compensation 'reversal.markDoneBefore();' ''
-plant reversal-ignores-chargeback faults checkout/Clawbacks 'reversal.withhold(held);' 'reversal.withhold(held == sold.split().amount() ? held : 0);'
-plant failed-reversal-stays faults checkout/Clawbacks 'else if (checkout.isFinal()' 'else if (true'
+plant reversal-ignores-chargeback faults checkout/LegReview ': held);' ': held == sold.split().amount() ? held : 0);'
+plant failed-reversal-stays faults checkout/Clawbacks 'isLate = checkout.isFinal()' 'isLate = true'
 
 # What an adapter states.
 plant watermark-ignored withheld-feed-reconcile reconcile/FeedEnds 'end.askedMs - feed.lagMs()' end.askedMs

@@ -9,13 +9,13 @@ plant reduced-keeps-coupon carts checkout/Order 'least, terms.amount() - least' 
 plant refund-skips-sources carts checkout/Refund 'entry.shared(shares.funding(), 0)' 'entry'
 plant declined-keeps-funding carts checkout/LegBalance 'fundingRefunded = fundingRefunded.beyond(shares.funding());' ''
 plant fee-not-capped carts checkout/LegBalance 'fee > feeLeft(leg)' false
-plant chosen-shares-evened carts checkout/Clawbacks 'balance.isAllocated() && !balance.captureFailed' false
+plant chosen-shares-evened carts checkout/LegReview 'balance.isAllocated() && !balance.captureFailed' false
 plant returned-keeps-goodwill carts checkout/Clawbacks 'returned.shares().platformShare()' 0
 
 # Late facts.
-plant failure-keeps-funding carts checkout/Clawbacks 'funding.beyond(balance.fundingUnsold)' 'Funding.NONE'
-plant chargeback-takes-funding carts checkout/Clawbacks 'Math.min(balance.disputed(), card)' 'Math.min(balance.disputed(), sold.split().amount() - balance.refundedByClient())'
-plant win-keeps-allocation carts checkout/Clawbacks '.afterWin(fact.amount)' ''
+plant failure-keeps-funding carts checkout/LegReview 'funding.beyond(balance.fundingUnsold)' 'Funding.NONE'
+plant chargeback-takes-funding carts checkout/LegReview 'Math.min(balance.disputed(), card)' 'Math.min(balance.disputed(), sold.split().amount() - balance.refundedByClient())'
+plant win-keeps-allocation carts checkout/Clawbacks '.afterWin(amount)' ''
 
 # The platform's accounts.
 plant shipping-is-payable carts journal/Entry 'isRevenue ? Account.REVENUE : account' account

@@ -5,7 +5,7 @@
 plant fail-over-past-early-capture gateway-failover checkout/Checkout '!order.mayFailOver()' true
 plant first-token-everywhere gateway-failover checkout/Order 'method.gateway().equals(gateway)' true
 plant abandoned-hold-unwatched gateway-failover checkout/GatewayMoves 'steps.abandoned.with(steps.gateway.number() - 1)' steps.abandoned
-plant restored-order-stays-put restored-failover checkout/GatewayMoves 'steps.gateway = found.gateway();' ''
+plant restored-order-stays-put restored-failover checkout/GatewayMoves 'steps.gateway : found.gateway()' 'steps.gateway : steps.gateway'
 plant restore-searches-one-gateway restored-failover gateway/EveryGateway 'entry.state() != GatewayEntry.State.CLOSED' 'entry.place() == 0'
 plant clearing-all-at-first two-gateways journal/GatewayFunds 'accounts.get(place)' 'accounts.get(0)'
 plant restore-forgets-abandoned-hold restored-failover checkout/GatewayMoves 'steps.abandoned.with(found.abandoned())' steps.abandoned

@@ -2,7 +2,7 @@
 # Sourced by plant-bugs.sh.
 
 plant admit-every-capture capture-burst admission/ShardAdmission \
-  'capture(hold, gateway, hold.order().legCount(), hold.order().timeoutS() * 1000L)' null
+  'capture(hold, gateway, calls, hold.order().timeoutS() * 1000L)' null
 plant run-takes-all payout-run admission/ShardAdmission 'GatewayBudget.takeSpare(gateways, work, wanted, loop.nowMs())' wanted
 plant fixed-timeout slow-gateway gateway/CallTimeouts 'MAX_MS = 20_000' 'MAX_MS = 5000' 'PROOF_MS = 30_000' 'PROOF_MS = 5000'
 plant strays-are-a-limit stray-refusals admission/RateController 'wasVain ? vainCuts + 1 : 0' 0

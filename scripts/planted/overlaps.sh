@@ -10,10 +10,10 @@ plant capture-a-second-hold early-captures gateway/EarlyCaptures \
   'InFlightCall send(pay.tessaly.money.saga.GatewayCall call) { dispatcher.gateways().of(call).gateway().send(call, _ -> {}); return null; } public Keys opened('
 plant new-key-on-silence early-captures gateway/CallSafety 'gatewayResult == GatewayResult.Nothing.KEY_SPOILED && ' ''
 plant capture-key-as-new early-captures gateway/EarlyCaptures 'return Keys.MAY_BE_USED' 'return Keys.UNUSED'
-plant undo-ignores-captures early-captures checkout/Compensation 'steps.capture(leg).isUnused()' false
+plant undo-ignores-captures early-captures checkout/Compensation 'steps.capture(charge).isUnused()' false
 plant look-before-void early-captures checkout/Compensation \
   '&& steps.voiding().hasSucceeded()' '&& steps.authorization().hasSucceeded() && checkout.changedAtMs > checkout.createdAtMs + 1000' \
-  'steps.open(Kind.CAPTURE, leg, checkout.createdAtMs, context);' \
+  'steps.open(Kind.CAPTURE, charge, checkout.createdAtMs, context);' \
   'steps.capture(leg).open(checkout.createdAtMs); context.effects().opened(steps.firstCapture(leg, steps.authorization().operation(), 0).with(new pay.tessaly.money.saga.GatewayCall.Barred()));'
 plant pending-is-not-made early-captures gateway/InFlightCall '-> onPending(operation);' \
   '-> { if (call().isBarred()) onDecided(new GatewayResult.Decided(false, ""), answered); else onPending(operation); }'

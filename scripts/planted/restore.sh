@@ -19,10 +19,10 @@ plant no-undo-search lost-history checkout/Reinstatement 'if (sign != null || ch
 plant reason-forgotten early-resend checkout/Reinstatement 'reason.name().equalsIgnoreCase(nameIn(undoing))' false
 plant cancel-while-held restored-legs recovery/Recovery 'if (isLookingUp(id))' 'if (false)'
 plant read-record-early lost-history recovery/DoubtedCheckouts '&& isRecordWhole()' '&& hasAllRows'
-plant late-fact-before-record lost-history reconcile/CheckoutBooks '|| shard.restoration().doubts(checkout, leg)' ''
+plant late-fact-before-record lost-history reconcile/CheckoutBooks '|| shard.restoration().doubts(checkout, charge)' ''
 plant failed-late-as-declined lost-history checkout/Restoration 'saved.row() != Declines.Row.NOT_TAKEN' false
 plant refund-again-after-end lost-history checkout/Clawbacks 'shard.restoration().takesFactsAsLate()' false
-plant leg-terms-forgotten restored-legs checkout/Reinstatement 'sellerOf(leg), terms,' 'sellerOf(leg), LegTerms.WHOLE,'
+plant leg-terms-forgotten restored-legs checkout/Reinstatement 'partOf(charge), terms,' 'partOf(charge), LegTerms.WHOLE,'
 plant leg-void-undoes restored-legs checkout/Reinstatement '&& hasLegsThatEndAlone(voiding)' '&& voiding == null && hasLegsThatEndAlone(voiding)'
 plant doubt-not-shown restored-legs api/Views 'Restoration.isHoldInDoubt(checkout)' false
 plant capture-before-resume restored-legs recovery/Recovery 'isNewCapture.test(checkout)' false

@@ -24,6 +24,9 @@ public final class NoteViews {
         }
         declineCode(declined, json);
         returns(checkout.returns().total(), json);
+        if (checkout.steps().hasOneCapture()) {
+            json.writeBooleanProperty("one_capture", true);
+        }
         if (!checkout.requester().actor().isEmpty()) {
             Requesters.write(checkout.requester(), json);
         }

@@ -150,7 +150,7 @@ final class LostPayments {
                 }
             });
         } else if (row.type().isLateFact()) {
-            bookLateFact(found, row, ref, done);
+            bookLateFact(row, ref, () -> overstate(found.difference().seller(), found), done);
         } else {
             bookPayout(found, row, ref, done);
         }
@@ -160,7 +160,17 @@ final class LostPayments {
         Movement row = found.difference().either();
         Optional<String> shown = terms.getOrDefault(found.id(), Optional.of(""));
         if (row.type().isLateFact()) {
-            bookLateFact(found, row, ref, done);
+            bookLateFact(
+                    row,
+                    ref,
+                    () -> {
+                        if (ref.part().isEmpty()) {
+                            overstateSellers(checkout, found);
+                        } else {
+                            overstate(found.difference().seller(), found);
+                        }
+                    },
+                    done);
         } else if (shown.isEmpty()) {
             posting++;
             done.run();
@@ -241,7 +251,7 @@ final class LostPayments {
     }
 
     /** It became a break because its parent was unknown, which may have been booked since. */
-    private void bookLateFact(Break found, Movement row, OperationRef parent, Runnable done) {
+    private void bookLateFact(Movement row, OperationRef parent, Runnable ifLossIsUnbooked, Runnable done) {
         Shard shard = shardOf(parent);
 
         var query = new Instruction.OfRecovery(new RecoveryQuery.FindLateFact(
@@ -255,7 +265,7 @@ final class LostPayments {
                         booked += posted ? 1 : 0;
                         posting += posted ? 0 : 1;
                     } else if (row.net() < 0) {
-                        overstate(found.difference().seller(), found);
+                        ifLossIsUnbooked.run();
                     }
                     done.run();
                 }));

@@ -1,7 +1,6 @@
 package pay.tessaly.api.console;
 
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.FundingJson;
@@ -61,10 +60,11 @@ record TimelineView(Exchange exchange, Inspection inspection) {
      */
     void answer(List<Long> refundable) {
         Checkout checkout = inspection.checkout();
-        Stream<Step> steps = IntStream.range(0, checkout.order().legCount())
+        Stream<Step> steps = checkout.steps()
+                .charges()
                 .boxed()
-                .flatMap(leg -> Stream.of(
-                        checkout.steps().capture(leg), checkout.steps().reversal(leg)));
+                .flatMap(charge -> Stream.of(
+                        checkout.steps().capture(charge), checkout.steps().reversal(charge)));
         LateFailures.read(
                 exchange,
                 checkout.key(),
@@ -102,13 +102,9 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         json.writeArrayPropertyStart("operations");
         declinedAttempts(json);
         operation(json, failed, Kind.AUTHORIZATION, "", order.cardTotal(), steps.authorization());
-        for (int leg = 0; leg < order.legs().size(); leg++) {
-            operation(json, failed, Kind.CAPTURE, checkout.sold(leg), steps.capture(leg));
-        }
+        steps.charges().forEach(charge -> operation(json, failed, Kind.CAPTURE, charge, steps.capture(charge)));
         operation(json, failed, Kind.VOID, "", steps.uncaptured(), steps.voiding());
-        for (int leg = 0; leg < order.legs().size(); leg++) {
-            operation(json, failed, Kind.REVERSAL, checkout.sold(leg), steps.reversal(leg));
-        }
+        steps.charges().forEach(charge -> operation(json, failed, Kind.REVERSAL, charge, steps.reversal(charge)));
         json.writeEndArray();
     }
 
@@ -131,8 +127,10 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         }
     }
 
-    private void operation(JsonBuffer json, LateFailures failed, Kind kind, Order.Leg leg, Step step) {
-        operation(json, failed, kind, leg.seller(), leg.card() - step.withheld(), step);
+    private void operation(JsonBuffer json, LateFailures failed, Kind kind, int charge, Step step) {
+        Checkout checkout = inspection.checkout();
+        operation(
+                json, failed, kind, checkout.steps().partOf(charge), checkout.soldCard(charge) - step.withheld(), step);
     }
 
     private void operation(JsonBuffer json, LateFailures failed, Kind kind, String seller, long amount, Step step) {

@@ -151,6 +151,7 @@ public record GatewayRoutes(GatewayLinks links, Function<Reactor, Gateways> gate
         GatewayAccounts accounts = GatewayAccounts.of(exchange.placement());
         Json.optional(json, "account", Objects.requireNonNullElse(accounts.accountAt(entry.place()), ""));
         terms.profile().write("profile", json);
+        json.writeBooleanProperty("one_capture", terms.profile().oneCapture());
         writeRate("rate", accounts.rateOf(entry), json);
         writeRate("refund_rate", entry.rates().refunds(), json);
         writeRate("payout_rate", entry.rates().payouts(), json);

@@ -228,7 +228,7 @@ final class SagaCall<S extends Saga> {
 
     private void show(S saga) {
         exchange.json(
-                exchange.isRead() || (leg == null ? saga.isFinal() : leg.test(saga)) ? 200 : 202,
+                exchange.isRead() || (leg == null ? saga.isFinal() : leg.hasEndedIn(saga)) ? 200 : 202,
                 json -> view.accept(saga, json));
     }
 }

@@ -17,10 +17,12 @@ import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryStage;
+import pay.tessaly.engine.shard.Ids;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.ChargebackAllocation;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.RestorationCommand;
+import pay.tessaly.money.journal.Party;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.reconcile.Booked;
 import pay.tessaly.money.reconcile.LateFact;
@@ -36,6 +38,20 @@ public final class AllocationRoutes {
             new Route("PUT", PATH, Route.Access.FINANCE, AllocationRoutes::allocate).that(Trait.CHECKS_AMOUNT),
             new Route("GET", PATH, Route.Access.READ, AllocationRoutes::read));
 
+    /** A chargeback, and one of the legs that bear it. */
+    private record Borne(Booked fact, String seller) {
+        boolean isShare() {
+            return fact.seller().isEmpty();
+        }
+
+        String key() {
+            String operation = fact.movement().id();
+            return isShare()
+                    ? ChargebackAllocation.key(fact.checkout(), operation, seller)
+                    : ChargebackAllocation.key(fact.checkout(), operation);
+        }
+    }
+
     private AllocationRoutes() {}
 
     private static void allocate(Exchange exchange) {
@@ -48,18 +64,20 @@ public final class AllocationRoutes {
             throw Problem.invalid("fee, tax and platform_share", "must add up to at least 1");
         }
         exchange.requireLevel(disputed == 0 ? FeatureLevel.V0_5 : FeatureLevel.V0_6);
-        findChargeback(exchange, fact -> {
+        findChargeback(exchange, borne -> {
+            Booked fact = borne.fact;
             Movement chargeback = fact.movement();
             exchange.key().limits().require(chargeback.currency(), moved.amount());
             var asked = new ChargebackAllocation(
                     fact.checkout(),
-                    fact.seller(),
+                    borne.seller,
                     chargeback.id(),
                     chargeback.currency(),
                     chargeback.amount(),
                     moved,
                     Requesters.of(exchange),
-                    0);
+                    0,
+                    borne.isShare());
             if (disputed > chargeback.amount()) {
                 throw body.invalid("disputed", "must be at most the chargeback's amount");
             }
@@ -72,16 +90,16 @@ public final class AllocationRoutes {
                             wasLost
                                     ? new RestorationCommand.Reallocate(asked, disputed)
                                     : new CheckoutCommand.Allocate(asked)),
-                    _ -> showOncePosted(exchange, fact, POLLS));
+                    _ -> showOncePosted(exchange, borne, POLLS));
         });
     }
 
     private static void read(Exchange exchange) {
         exchange.requireLevel(FeatureLevel.V0_5);
-        findChargeback(exchange, fact -> showOncePosted(exchange, fact, POLLS));
+        findChargeback(exchange, borne -> showOncePosted(exchange, borne, POLLS));
     }
 
-    private static void findChargeback(Exchange exchange, Consumer<Booked> then) {
+    private static void findChargeback(Exchange exchange, Consumer<Borne> then) {
         Numbered id = Numbered.parse(exchange, "f", exchange.target().segment(3))
                 .filter(each -> each.number() > 0)
                 .orElseThrow(AllocationRoutes::noSuchFact);
@@ -94,8 +112,21 @@ public final class AllocationRoutes {
             if (fact.movement().type() != Movement.Type.CHARGEBACK) {
                 throw Problem.invalid("id", "must be that of a chargeback");
             }
-            then.accept(fact);
+            then.accept(new Borne(fact, sellerOf(fact, exchange)));
         });
+    }
+
+    /** The shard tells whether a leg of a shared chargeback exists. */
+    private static String sellerOf(Booked fact, Exchange exchange) {
+        String seller = exchange.target().parameter("seller");
+        if (seller == null && fact.seller().isEmpty()) {
+            throw Problem.invalid("seller", "must name one of the legs that share this chargeback");
+        }
+        if (seller != null
+                && (fact.seller().isEmpty() ? !Ids.isValid(seller) : !Party.isCalled(fact.seller(), seller))) {
+            throw Problem.invalid("seller", "must be that of a leg which bears this chargeback");
+        }
+        return seller == null || !fact.seller().isEmpty() ? fact.seller() : seller;
     }
 
     private static Problem noSuchFact() {
@@ -108,15 +139,14 @@ public final class AllocationRoutes {
     }
 
     /** So a balance that is read afterwards has the credit. A leader of release 0.5 doesn't say whether it is posted. */
-    private static void showOncePosted(Exchange exchange, Booked fact, int pollsLeft) {
-        var query = new Query.Find(
-                ChargebackAllocation.key(fact.checkout(), fact.movement().id()), Query.Until.NOW, 0);
-        exchange.read(ownerOf(fact, exchange), query, answer -> {
+    private static void showOncePosted(Exchange exchange, Borne borne, int pollsLeft) {
+        var query = new Query.Find(borne.key(), Query.Until.NOW, 0);
+        exchange.read(ownerOf(borne.fact, exchange), query, answer -> {
             ChargebackAllocation saved = ChargebackAllocation.read(answer);
             if (answer.remaining() == 0 || !answer.flag()) {
                 exchange.json(200, json -> view(saved, json));
             } else if (pollsLeft > 0) {
-                exchange.reactor().loop().schedule(POLL_MS, () -> showOncePosted(exchange, fact, pollsLeft - 1));
+                exchange.reactor().loop().schedule(POLL_MS, () -> showOncePosted(exchange, borne, pollsLeft - 1));
             } else {
                 throw Problem.unavailable("the allocation has yet to reach the ledger");
             }

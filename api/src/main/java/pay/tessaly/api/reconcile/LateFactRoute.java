@@ -61,7 +61,7 @@ public final class LateFactRoute {
         }
         return fact ->
                 (type == null || type.equals(Json.name(fact.booked().movement().type())))
-                        && (seller == null || seller.equals(fact.booked().seller()));
+                        && (seller == null || fact.concerns(seller));
     }
 
     /** Goes on unless {@code after} is a fact that a restore has lost, whose number may now lie past unread ones. */
@@ -103,5 +103,12 @@ public final class LateFactRoute {
                 .writeNumberProperty("amount", movement.amount())
                 .writeStringProperty("booked_at", Json.time(fact.bookedAtMs()));
         FundingJson.writeShares(fact.funding(), json);
+        if (!fact.legs().isEmpty()) {
+            Json.objects(
+                    json,
+                    "legs",
+                    fact.legs(),
+                    leg -> FundingJson.party(leg.seller(), json).writeNumberProperty("amount", leg.amount()));
+        }
     }
 }

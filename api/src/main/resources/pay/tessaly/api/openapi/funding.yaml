@@ -3,11 +3,15 @@ calls:
     operationId: allocateChargeback
     summary: Move all or part of a chargeback's cost from its seller to the platform
     description: A chargeback is allocated once, and a won dispute undoes that. It can be repeated with the same amounts.
+    parameters:
+      - {name: seller, in: query, description: "The seller or platform leg whose share is meant, if several legs share the chargeback.", schema: {$ref: Id}}
     body: AllocationRequest
     answers: {200: Allocation}
   GET /v1/late-facts/{id}/allocation:
     operationId: getAllocation
     summary: Read what was moved of a chargeback's cost
+    parameters:
+      - {name: seller, in: query, description: "The seller or platform leg whose share is meant, if several legs share the chargeback.", schema: {$ref: Id}}
     answers: {200: Allocation}
 
 schemas:

@@ -55,6 +55,7 @@ schemas:
       url: {type: string}
       takes_plain_orders: {type: boolean, description: It is one of --gateway.}
       needs_webhook_secret: {type: boolean, description: A restore from a backup has withdrawn its secret.}
+      one_capture: {type: boolean, description: It has stated that it allows only one capture for an order.}
       account: {type: string, description: The provider's account that it is bound to. It is missing until the gateway has served a profile.}
       key_ttl_s: {type: integer}
       profile: {$ref: GatewayProfile}

@@ -171,7 +171,18 @@ schemas:
       amount: {type: integer, format: int64, description: Negative only for a bank transfer that leaves the gateway.}
       booked_at: {$ref: Time}
       funding: {type: array, items: {$ref: FundingShare}, description: "Beside the amount: what the sources of a failed capture get back, or what those of a failed refund pay again."}
+      legs:
+        type: array
+        description: In place of a seller, if several legs share the capture. It lists what each bore when the fact was booked.
+        items: {$ref: LegShare}
       gateway: {type: string, description: Left out where that is not known.}
+  LegShare:
+    type: object
+    required: [amount]
+    properties:
+      seller: {$ref: Id}
+      platform: {$ref: PlatformLeg}
+      amount: {type: integer, format: int64}
   LateFactPage:
     type: object
     required: [late_facts]

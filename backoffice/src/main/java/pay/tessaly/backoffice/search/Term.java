@@ -64,9 +64,9 @@ public record Term(Field field, String text) implements Encodable {
                     action.accept(Field.OPERATION, Text.of(challenge.operation()));
                 }
                 offer(steps.voiding(), action);
-                for (int leg = 0; leg < checkout.order().legCount(); leg++) {
-                    offer(steps.capture(leg), action);
-                    offer(steps.reversal(leg), action);
+                for (int charge = steps.firstCharge(); charge < steps.endOfCharges(); charge++) {
+                    offer(steps.capture(charge), action);
+                    offer(steps.reversal(charge), action);
                 }
             }
             case Refund refund -> {

@@ -2,6 +2,7 @@ package pay.tessaly.backoffice.events;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.cluster.placement.Placement;
@@ -61,7 +62,7 @@ class EventTest {
     private static Event.View view(String checkout, GatewayNumber gateway, Map<String, String> settings) {
         var booked =
                 new Booked(new Movement("op", Movement.Type.CHARGEBACK, "USD", 5, "capture"), checkout, "s", gateway);
-        byte[] fact = new LateFact(1, 0, 1, booked, 0, "", false, Funding.NONE, false).toBytes();
+        byte[] fact = new LateFact(1, 0, 1, booked, 0, "", false, Funding.NONE, false, List.of()).toBytes();
         return new Event(Stored.LATE_FACT, "!late@" + checkout + ":op", fact)
                 .view(event -> new Event.View("chargeback.booked", event.key(), 1, _ -> {}), settings);
     }

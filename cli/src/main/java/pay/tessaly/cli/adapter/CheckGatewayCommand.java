@@ -167,6 +167,7 @@ public final class CheckGatewayCommand implements Callable<Integer> {
         }
         GatewayProfile promises =
                 weaker == null ? stated.promises() : stated.promises().and(weaker);
+        sandbox.oneCapture = promises.oneCapture();
         Adapter unnamed = new Adapter(bare.endpoint(), bare.key(), promises, TIMEOUT_MS);
         checks.put("profile", () -> Finding.passed("it is served; the checks below can disprove it, but not prove it"));
         checks.put("account", new AccountCheck(unnamed, sandbox, stated.account())::run);
@@ -183,7 +184,7 @@ public final class CheckGatewayCommand implements Callable<Integer> {
         checks.put("rejections", protocol::rejections);
         checks.put("idempotency", protocol::idempotency);
         checks.put("lengths", protocol::lengths);
-        checks.put("limits", protocol::limits);
+        checks.put("limits", sandbox.oneCapture ? protocol::limitsOfOneCapture : protocol::limits);
         checks.put("voids", protocol::voids);
         checks.put("holds", new HoldsCheck(adapter, sandbox)::run);
         checks.put("declines", protocol::declines);

@@ -18,12 +18,14 @@ record HoldsCheck(Adapter adapter, Sandbox sandbox) {
         JsonNode whole = sandbox.hold(adapter);
         JsonNode partial = sandbox.hold(adapter);
         adapter.expect("succeeded", sandbox.capture(partial, Sandbox.AMOUNT / 2), "a partial capture");
-        Set<String> due = Set.of(referenceOf(whole), referenceOf(partial));
+        Set<String> due =
+                sandbox.oneCapture ? Set.of(referenceOf(whole)) : Set.of(referenceOf(whole), referenceOf(partial));
         Adapter.sleepUntil(Adapter.nowMs() + adapter.profile().searchLagMs());
         Breach.unless(
                 listed().containsAll(due),
                 () -> "GET /v1/holds lacks an authorization that still reserves money, of " + due);
-        return Finding.passed("open authorizations are listed, also after a partial capture");
+        return Finding.passed(
+                "open authorizations are listed" + (sandbox.oneCapture ? "" : ", also after a partial capture"));
     }
 
     private static String referenceOf(JsonNode operation) {

@@ -10,6 +10,8 @@ import tools.jackson.databind.node.ObjectNode;
 record Order(String type, String key, ObjectNode body, String currency, String parent) {
     static final int LONGEST_KEY = 128;
     static final int LONGEST_REFERENCE = 200;
+    private static final int MOST_LABELS = 10;
+    private static final int LONGEST_LABEL = 500;
 
     static Order authorization(String token, long amount, String currency) {
         return of("authorization", currency, "")
@@ -23,6 +25,19 @@ record Order(String type, String key, ObjectNode body, String currency, String p
         return on("capture", "authorization", authorization)
                 .with("amount", amount)
                 .labelled("seller", seller);
+    }
+
+    /** That of a whole order names no seller, and may carry the longest terms that fifty legs can have. */
+    static Order captureOfOrder(JsonNode authorization, long amount) {
+        ObjectNode labels = Json.MAPPER.createObjectNode();
+        for (int piece = 0; piece < MOST_LABELS; piece++) {
+            labels.put(
+                    GatewayOperation.nameOfReason(piece),
+                    Integer.toString(piece).repeat(LONGEST_LABEL));
+        }
+        return on("capture", "authorization", authorization)
+                .with("amount", amount)
+                .with("metadata", labels);
     }
 
     static Order voidOf(JsonNode authorization) {

@@ -60,6 +60,21 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
         return Finding.passed("captures stay within their hold, and refunds within their capture");
     }
 
+    Finding limitsOfOneCapture() {
+        adapter.expect("declined", sandbox.capture(hold(), AMOUNT + 1), "a capture beyond the hold");
+        JsonNode hold = hold();
+        JsonNode capture = adapter.expect("succeeded", sandbox.capture(hold, AMOUNT / 2), "a partial capture");
+        adapter.expect(
+                "declined", sandbox.capture(hold, AMOUNT / 4), "a second capture, although one_capture is stated");
+        adapter.expect("succeeded", Order.refund(capture, AMOUNT / 5), "a partial refund");
+        adapter.expect("succeeded", Order.refund(capture, AMOUNT / 5), "a second partial refund");
+        adapter.expect("declined", Order.refund(capture, AMOUNT / 5), "a refund beyond its capture");
+        JsonNode voided = hold();
+        adapter.expect("succeeded", Order.voidOf(voided), "a void");
+        adapter.expect("declined", sandbox.capture(voided, AMOUNT), "a first capture after the void");
+        return Finding.passed("a hold has one capture, and refunds stay within that");
+    }
+
     Finding voids() {
         JsonNode hold = hold();
         JsonNode capture = adapter.expect("succeeded", sandbox.capture(hold, AMOUNT / 2), "a partial capture");

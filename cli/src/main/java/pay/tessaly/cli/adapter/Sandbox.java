@@ -41,6 +41,9 @@ final class Sandbox {
     @Option(names = "--currency", defaultValue = "USD", paramLabel = "CODE", description = "Default: ${DEFAULT-VALUE}.")
     String currency;
 
+    /** As the adapter's profile states it. */
+    boolean oneCapture;
+
     Order authorization() {
         return authorization(token);
     }
@@ -73,6 +76,6 @@ final class Sandbox {
     }
 
     Order capture(JsonNode authorization, long amount) {
-        return Order.capture(authorization, amount, seller);
+        return oneCapture ? Order.captureOfOrder(authorization, amount) : Order.capture(authorization, amount, seller);
     }
 }

@@ -36,6 +36,12 @@ public final class LateFactsCommand extends RemoteCommand implements Callable<In
             footer = {"", "Example: tpay late-facts allocate f2-17 --fee 1000 --tax 800 --platform-share 9000"})
     void allocate(
             @Parameters(paramLabel = "ID", description = "The chargeback's id in the list.") String id,
+            @Option(
+                            names = "--seller",
+                            paramLabel = "ID",
+                            description = "The leg whose share is meant, if several share it.")
+                    @Nullable
+                    String seller,
             @Option(names = "--fee", paramLabel = "MINOR_UNITS", description = "The fee that goes back.") long fee,
             @Option(names = "--tax", paramLabel = "MINOR_UNITS", description = "The tax that goes back.") long tax,
             @Option(
@@ -53,7 +59,9 @@ public final class LateFactsCommand extends RemoteCommand implements Callable<In
             throws InterruptedException {
         output.object(remote().call(
                         "PUT",
-                        Paths.path("/v1/late-facts/{}/allocation", id),
+                        seller == null
+                                ? Paths.path("/v1/late-facts/{}/allocation", id)
+                                : Paths.path("/v1/late-facts/{}/allocation?seller={}", id, seller),
                         Remote.fields("fee", fee, "tax", tax, "platform_share", platformShare, "disputed", disputed)));
     }
 }

@@ -17,13 +17,16 @@ public final class Crowd {
     final AtomicLong calls = new AtomicLong();
 
     /** Those that a pass brings at once. */
-    public static int capturesOf(Order order) {
-        return order.manualCapture() ? 0 : order.captureCount();
+    public static int capturesOf(Order order, boolean oneCapture) {
+        return order.manualCapture() ? 0 : oneCapture ? 1 : order.captureCount();
     }
 
     /** The same, with those that its client has asked for since. A leg that was canceled counts too. */
     public static int capturesOf(Checkout checkout) {
         Order order = checkout.order();
+        if (checkout.steps().hasOneCapture()) {
+            return checkout.awaitsCaptureRequest() ? 0 : 1;
+        }
         if (!checkout.awaitsCaptureRequest()) {
             return order.captureCount();
         }

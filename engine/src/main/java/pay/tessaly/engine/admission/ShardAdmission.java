@@ -82,7 +82,7 @@ public final class ShardAdmission {
         return untilMs != null && loop.nowMs() < untilMs;
     }
 
-    public @Nullable Answer checkout(String id, Order order, GatewayBudget gateway) {
+    public @Nullable Answer checkout(String id, Order order, boolean oneCapture, GatewayBudget gateway) {
         if (redeem(id)) {
             return null;
         }
@@ -90,7 +90,7 @@ public final class ShardAdmission {
             return admitWithoutCalls(true);
         }
         long timeoutMs = order.manualCapture() ? GatewayBudget.FINAL_WITHIN_MS : order.timeoutS() * 1000L;
-        int captures = Crowd.capturesOf(order);
+        int captures = Crowd.capturesOf(order, oneCapture);
         Shortage crowded = order.threeDSecure() == null
                 ? null
                 : gateway.admit(Work.SHOPPER, Crowd.callsOf(captures), timeoutMs, loop.nowMs());
@@ -99,12 +99,14 @@ public final class ShardAdmission {
 
     /** The capture of a hold. Its goods may be shipped, so it must never time out in our own queue. */
     public @Nullable Answer capture(Checkout hold, GatewayBudget gateway) {
-        return capture(hold, gateway, hold.order().legCount(), hold.order().timeoutS() * 1000L);
+        int calls = hold.steps().hasOneCapture() ? 1 : hold.order().legCount();
+        return capture(hold, gateway, calls, hold.order().timeoutS() * 1000L);
     }
 
     /** The capture of one leg, which has no timeout of its own. */
     public @Nullable Answer captureLeg(Checkout hold, GatewayBudget gateway) {
-        return capture(hold, gateway, 1, GatewayBudget.FINAL_WITHIN_MS);
+        boolean makesNoCall = hold.steps().hasOneCapture() && hold.waitingLegs().size() > 1;
+        return makesNoCall ? admitWithoutCalls(false) : capture(hold, gateway, 1, GatewayBudget.FINAL_WITHIN_MS);
     }
 
     /** Captures that are asked for before the shopper has passed come with the crowd's, in so far as it doesn't count them yet. */

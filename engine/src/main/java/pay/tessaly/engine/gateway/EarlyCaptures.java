@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.CheckoutSteps;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.saga.OperationRef;
 
@@ -58,12 +59,12 @@ public final class EarlyCaptures {
                 || !checkout.mayCaptureEarly(orchestrator.level())) {
             return;
         }
-        int legs = checkout.order().legCount();
-        List<InFlightCall> captures = new ArrayList<>(legs);
+        CheckoutSteps steps = checkout.steps();
+        List<InFlightCall> captures = new ArrayList<>(steps.endOfCharges() - steps.firstCharge());
         long wallMs = dispatcher.loop().wallMs();
-        for (int leg = 0; leg < legs; leg++) {
-            if (checkout.order().needsCard(leg)) {
-                captures.add(dispatcher.startEarlyCapture(checkout.steps().firstCapture(leg, hold, wallMs)));
+        for (int charge = steps.firstCharge(); charge < steps.endOfCharges(); charge++) {
+            if (steps.needsCard(charge)) {
+                captures.add(dispatcher.startEarlyCapture(steps.firstCapture(charge, hold, wallMs)));
             }
         }
         authorization.earlyCaptures = captures;

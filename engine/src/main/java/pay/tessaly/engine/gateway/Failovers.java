@@ -4,6 +4,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import pay.tessaly.engine.admission.Crowd;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
@@ -27,6 +28,7 @@ public final class Failovers {
     private final Orchestrator orchestrator;
     private final CallDispatcher dispatcher;
     private final Gateways gateways;
+    private final Supplier<GatewayAccounts> accounts;
 
     /** The calls in doubt that are being moved, or can't be. */
     private Set<InFlightCall> decided = new HashSet<>();
@@ -36,7 +38,8 @@ public final class Failovers {
 
     private long nextPassMs = Long.MIN_VALUE;
 
-    public Failovers(Orchestrator orchestrator, CallDispatcher dispatcher) {
+    public Failovers(Orchestrator orchestrator, CallDispatcher dispatcher, Supplier<GatewayAccounts> accounts) {
+        this.accounts = accounts;
         this.orchestrator = orchestrator;
         this.dispatcher = dispatcher;
         gateways = dispatcher.gateways();
@@ -85,7 +88,10 @@ public final class Failovers {
         List<PaymentMethod> options = GatewayMoves.optionsOf(checkout);
         for (PaymentMethod next : options) {
             if (takesOver(next.place(), checkout, nowMs)) {
-                dispatcher.leader().propose(new CheckoutCommand.FailOver(call.ref(), next.gateway()));
+                dispatcher
+                        .leader()
+                        .propose(new CheckoutCommand.FailOver(
+                                call.ref(), next.gateway(), accounts.get().allowsOneCaptureOnly(next.place())));
                 call.scheduler.failedOver();
                 return true;
             }
@@ -101,6 +107,8 @@ public final class Failovers {
     }
 
     private boolean isWell(int place, long nowMs) {
-        return gateways.roster().isActive(place) && gateways.at(place).health().isHealthy(nowMs);
+        return gateways.roster().isActive(place)
+                && accounts.get().canPlanAt(place, orchestrator.level())
+                && gateways.at(place).health().isHealthy(nowMs);
     }
 }

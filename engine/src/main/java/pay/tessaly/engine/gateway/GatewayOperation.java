@@ -124,11 +124,30 @@ public record GatewayOperation(String id, JsonFields fields, GatewayNumber gatew
 
     /** The {@link GatewayCall#reason} in its metadata, or empty. */
     public String reason() {
-        String reason = "";
-        for (JsonValue label = fields.value(Field.METADATA.ordinal()).first(); label != null; label = label.next()) {
-            reason = label.name().equals("reason") || label.name().equals("terms") ? label.text() : reason;
+        String reason = label(nameOfReason(0));
+        if (reason.isEmpty()) {
+            return label("terms");
         }
-        return reason;
+        StringBuilder whole = new StringBuilder();
+        for (int piece = 1; !reason.isEmpty(); piece++) {
+            whole.append(reason);
+            reason = label(nameOfReason(piece));
+        }
+        return whole.toString();
+    }
+
+    /** @param piece counts from 0 */
+    public static String nameOfReason(int piece) {
+        return piece == 0 ? "reason" : "reason_" + (piece + 1);
+    }
+
+    private String label(String name) {
+        for (JsonValue label = fields.value(Field.METADATA.ordinal()).first(); label != null; label = label.next()) {
+            if (label.name().equals(name)) {
+                return label.text();
+            }
+        }
+        return "";
     }
 
     /** The operation counts without it. */

@@ -22,9 +22,15 @@ import tools.jackson.databind.JsonNode;
  * @param promisesBounds the two times are promises, and a key that has stored an error never makes an operation later.
  *     Without that no wait proves anything: a call that may have run gets no second key, and only an operator fails it
  * @param features what it offers beyond the protocol's least
+ * @param oneCapture a hold can be captured only once, which frees the rest. Only the gateway itself states this
  */
 public record GatewayProfile(
-        long heldUpMs, long searchLagMs, boolean listsCaptures, boolean promisesBounds, Set<Feature> features) {
+        long heldUpMs,
+        long searchLagMs,
+        boolean listsCaptures,
+        boolean promisesBounds,
+        Set<Feature> features,
+        boolean oneCapture) {
     /** Each is a field of the profile that may be left out, and is then false. */
     public enum Feature {
         /** It serves {@link Gateway#closeKey}, so no proof needs a search, a wait or a key's lifetime. */
@@ -37,6 +43,8 @@ public record GatewayProfile(
     /** Longer times would outlast the watch for a spare hold. Such a gateway promises no bounds. */
     private static final long MAX_BOUND_MS = 300_000;
 
+    static final String ONE_CAPTURE = "one_capture";
+
     private static final Set<String> FIELDS =
             Set.of("held_up_ms", "search_lag_ms", "lists_captures", "promises_bounds");
 
@@ -45,6 +53,11 @@ public record GatewayProfile(
 
     /** Whatever it promises, money moves once if it keeps keys for only this long, and holds no request up. */
     static final long TOLERATED_KEY_TTL_MS = 20_000;
+
+    public GatewayProfile(
+            long heldUpMs, long searchLagMs, boolean listsCaptures, boolean promisesBounds, Set<Feature> features) {
+        this(heldUpMs, searchLagMs, listsCaptures, promisesBounds, features, false);
+    }
 
     public GatewayProfile(long heldUpMs, long searchLagMs, boolean listsCaptures, boolean promisesBounds) {
         this(heldUpMs, searchLagMs, listsCaptures, promisesBounds, Set.of());
@@ -84,7 +97,8 @@ public record GatewayProfile(
                 time(fields, "search_lag_ms"),
                 flag(fields, "lists_captures"),
                 flag(fields, "promises_bounds"),
-                featuresWith(name -> fields.has(name) && flag(fields, name)));
+                featuresWith(name -> fields.has(name) && flag(fields, name)),
+                fields.has(ONE_CAPTURE) && flag(fields, ONE_CAPTURE));
     }
 
     /** Those whose names pass the test. */
@@ -114,7 +128,11 @@ public record GatewayProfile(
     }
 
     public GatewayProfile with(Set<Feature> offered) {
-        return new GatewayProfile(heldUpMs, searchLagMs, listsCaptures, promisesBounds, offered);
+        return new GatewayProfile(heldUpMs, searchLagMs, listsCaptures, promisesBounds, offered, oneCapture);
+    }
+
+    public GatewayProfile withOneCapture() {
+        return new GatewayProfile(heldUpMs, searchLagMs, listsCaptures, promisesBounds, features, true);
     }
 
     /** Without its features, which release 0.4 would refuse. */
@@ -141,7 +159,8 @@ public record GatewayProfile(
                 Math.max(searchLagMs, other.searchLagMs),
                 listsCaptures && other.listsCaptures,
                 promisesBounds && other.promisesBounds,
-                common(features, other.features));
+                common(features, other.features),
+                oneCapture || other.oneCapture);
     }
 
     static Set<Feature> common(Set<Feature> some, Set<Feature> others) {
@@ -156,7 +175,7 @@ public record GatewayProfile(
     }
 
     GatewayProfile withoutListedCaptures() {
-        return new GatewayProfile(heldUpMs, searchLagMs, false, promisesBounds, features);
+        return new GatewayProfile(heldUpMs, searchLagMs, false, promisesBounds, features, oneCapture);
     }
 
     /** How much longer than with the standard profile it takes until a search shows all that was sent. */

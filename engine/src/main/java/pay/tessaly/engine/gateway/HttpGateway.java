@@ -30,6 +30,8 @@ public final class HttpGateway implements Gateway {
     private static final String CHECK_ADDRESS =
             "; check its address and key: --gateway and TPAY_GATEWAY_KEY, or `tpay gateways`";
 
+    private static final int MAX_LABEL_CHARS = 500;
+
     public static final String CLOSE_PATH = "/v1/keys/close";
 
     private enum Purpose {
@@ -173,11 +175,10 @@ public final class HttpGateway implements Gateway {
                 json.writeEndObject();
             }
             case CAPTURE -> {
-                json.writeStringProperty("authorization", call.subject())
-                        .writeObjectPropertyStart("metadata")
-                        .writeStringProperty("seller", Party.nameOf(ref.part()));
+                json.writeStringProperty("authorization", call.subject()).writeObjectPropertyStart("metadata");
+                Json.optional(json, "seller", Party.nameOf(ref.part()));
                 Json.optional(json, "platform", Party.isPlatform(ref.part()) ? Party.nameOf(ref.part()) : "");
-                Json.optional(json, "reason", call.isPerLeg() ? call.reason() : "");
+                writeReason(call.isPerLeg() ? call.reason() : "", json);
                 json.writeEndObject();
             }
             case VOID -> label("reason", call.reason(), json.writeStringProperty("authorization", call.subject()));
@@ -195,6 +196,15 @@ public final class HttpGateway implements Gateway {
                         ref.part(),
                         json.writeStringProperty("currency", call.currency())
                                 .writeStringProperty("destination", ref.owner()));
+        }
+    }
+
+    /** One value of the metadata may be too short for the terms of all legs. {@link GatewayOperation#reason} joins the pieces. */
+    private static void writeReason(String reason, JsonBuffer json) {
+        for (int from = 0; from < reason.length(); from += MAX_LABEL_CHARS) {
+            json.writeStringProperty(
+                    GatewayOperation.nameOfReason(from / MAX_LABEL_CHARS),
+                    reason.substring(from, Math.min(reason.length(), from + MAX_LABEL_CHARS)));
         }
     }
 

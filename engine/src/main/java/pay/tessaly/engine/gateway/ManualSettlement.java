@@ -7,7 +7,6 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.money.checkout.Checkout;
-import pay.tessaly.money.checkout.CheckoutSteps;
 import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.part.AuditLog;
 import pay.tessaly.money.payout.Payout;
@@ -134,20 +133,14 @@ public record ManualSettlement(OperationRef ref, String operation) implements En
 
     private @Nullable Step stepIn(@Nullable Saga saga) {
         return switch (saga) {
-            case Checkout checkout -> stepIn(checkout.steps(), checkout.order().legOf(ref.part()));
+            case Checkout checkout ->
+                ref.kind() == OperationRef.Kind.AUTHORIZATION
+                                && !ref.part().equals(checkout.steps().attemptPart())
+                        ? null
+                        : checkout.steps().find(ref.kind(), checkout.steps().chargeOf(ref.part()));
             case Refund refund -> refund.step();
             case Payout payout -> payout.step();
             case null, default -> null;
-        };
-    }
-
-    private @Nullable Step stepIn(CheckoutSteps steps, int leg) {
-        return switch (ref.kind()) {
-            case AUTHORIZATION -> ref.part().equals(steps.attemptPart()) ? steps.authorization() : null;
-            case VOID -> steps.voiding();
-            case CAPTURE -> leg < 0 ? null : steps.capture(leg);
-            case REVERSAL -> leg < 0 ? null : steps.reversal(leg);
-            case REFUND, PAYOUT -> null;
         };
     }
 

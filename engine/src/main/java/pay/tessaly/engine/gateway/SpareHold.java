@@ -39,7 +39,7 @@ final class SpareHold {
     private long voidedMs = Long.MAX_VALUE;
     private long pausedUntilMs = Long.MIN_VALUE;
     private @Nullable AbsenceProof absence;
-    private int leg;
+    private int chargesDone;
     private int attempt = 1;
     private boolean busy;
     private boolean released;
@@ -66,10 +66,10 @@ final class SpareHold {
                     hold,
                     0,
                     () -> voidedMs = dispatcher.loop().nowMs());
-        } else if (!mayHaveEarlyCaptures(checkout) || leg == checkout.order().legCount()) {
+        } else if (!mayHaveEarlyCaptures(checkout) || !checkout.steps().isCharge(chargeOf(checkout))) {
             released = true;
-        } else if (!checkout.order().needsCard(leg)) {
-            nextLeg();
+        } else if (!checkout.steps().needsCard(chargeOf(checkout))) {
+            nextCharge();
             proceed(checkout);
         } else if (checkout.isFinal()) {
             lookForCapture(checkout);
@@ -84,7 +84,7 @@ final class SpareHold {
     }
 
     private void lookForCapture(Checkout checkout) {
-        GatewayCall capture = checkout.steps().firstCapture(leg, hold, 0);
+        GatewayCall capture = checkout.steps().firstCapture(chargeOf(checkout), hold, 0);
         AbsenceProof proof = absence == null ? dispatcher.absenceProof(capture) : absence;
         absence = proof;
         long provableMs = voidedMs + gateway().profile().searchMarginMs(Kind.CAPTURE);
@@ -94,14 +94,15 @@ final class SpareHold {
                 () -> ask(gateway()::lookUp, capture, found -> {
                     if (found instanceof GatewayResult.Decided(boolean succeeded, String operation, String _, long _)
                             && succeeded
-                            && !operation.equals(checkout.steps().capture(leg).operation())) {
-                        undo(checkout, Kind.REVERSAL, operation, capture.amount(), this::nextLeg);
+                            && !operation.equals(
+                                    checkout.steps().capture(chargeOf(checkout)).operation())) {
+                        undo(checkout, Kind.REVERSAL, operation, capture.amount(), this::nextCharge);
                     } else if (found instanceof GatewayResult.Decided
                             || ((found == GatewayResult.Nothing.NOT_FOUND
                                             || found == GatewayResult.Nothing.REFERENCE_TAKEN)
                                     && isLateEnough
                                     && proof.vouchedMs() >= voidedMs)) {
-                        nextLeg();
+                        nextCharge();
                         proceed(checkout);
                     }
                 }));
@@ -112,8 +113,12 @@ final class SpareHold {
         return "spare-" + UUID.nameUUIDFromBytes(operation.getBytes(UTF_8));
     }
 
-    private void nextLeg() {
-        leg++;
+    private int chargeOf(Checkout checkout) {
+        return checkout.steps().firstCharge() + chargesDone;
+    }
+
+    private void nextCharge() {
+        chargesDone++;
         attempt = 1;
         absence = null;
     }

@@ -67,6 +67,9 @@ public record StatedProfile(String account, long keyTtlMs, GatewayProfile promis
     /** All but the account, as the cluster's settings keep it. */
     String terms() {
         ObjectNode fields = (ObjectNode) Json.MAPPER.readTree(promises.toJson());
+        if (promises.oneCapture()) {
+            fields.put(GatewayProfile.ONE_CAPTURE, true);
+        }
         return fields.put("closes_keys", promises.has(Feature.CLOSES_KEYS))
                 .put("key_ttl_ms", keyTtlMs)
                 .put("rate", rate)

@@ -17,7 +17,7 @@ final class SwitchWitness {
     private static final long LOOK_EVERY_MS = 300;
     private static final int MAX_WATCHED = 100_000;
 
-    /** @param leg empty if the store lacks the whole order */
+    /** @param leg empty if the store lacks the whole order, or its one capture */
     private record Lacked(String checkout, String leg) {}
 
     private final Leader leader;

@@ -82,7 +82,7 @@ public final class CheckoutLeader extends SagaLeader {
         earlyCaptures = EarlyCaptures.attach(orchestrator, dispatcher);
         spareHolds = new SpareHolds(orchestrator, laterSearches, dispatcher);
 
-        failovers = new Failovers(orchestrator, dispatcher);
+        failovers = new Failovers(orchestrator, dispatcher, placement.accounts());
         relay = new OutboxRelay(context, leader, orchestrator, this);
         shoppers = new ShoppersByGateway(orchestrator, dispatcher, calls::isLookingUp);
         expiry = new CheckoutExpiry(
@@ -213,6 +213,9 @@ public final class CheckoutLeader extends SagaLeader {
                 && choice.place()
                         == context.gateways().roster().placeOf(submit.origin().gateway(), submit.id());
         CheckoutCommand.Submit placed = isUsual ? submit : submit.at(GatewayNumber.of(choice.place() + 1));
+        if (placement.hasOneCapture(submit.order(), choice.place())) {
+            placed = placed.withOneCapture();
+        }
         if (!starting.add(submit.id())) {
             return new Decision.CommitInstead(placed);
         }
@@ -237,15 +240,17 @@ public final class CheckoutLeader extends SagaLeader {
     /** It is placed like a new order. One that isn't next now has no gateway, so it commits with none and can't start. */
     private Decision admitAttempt(CheckoutCommand.Attempt asked) {
         GatewayNumber gateway = GatewayNumber.BY_HASH;
+        boolean oneCapture = false;
         if (orchestrator.find(asked.id()) instanceof Checkout checkout && PaymentAttempts.isNext(checkout, asked)) {
             OrderPlacement.Choice choice = place(asked.id(), checkout.order().paidWith(asked.tender()));
             if (choice.refusal() != null) {
                 return new Decision.AnswerNow(choice.refusal());
             }
             gateway = GatewayNumber.of(choice.place() + 1);
+            oneCapture = placement.hasOneCapture(checkout.order(), choice.place());
         }
         return new Decision.CommitInstead(
-                new CheckoutCommand.Attempt(asked.id(), asked.number(), asked.tender(), gateway));
+                new CheckoutCommand.Attempt(asked.id(), asked.number(), asked.tender(), gateway, oneCapture));
     }
 
     /** Takes room for the command's work, and prepares for it. Gives the answer if it is not to be committed. */
@@ -257,6 +262,7 @@ public final class CheckoutLeader extends SagaLeader {
                         : admission.checkout(
                                 resent.subject(),
                                 resent.order(),
+                                false,
                                 context.gateways()
                                         .of(resent.origin().gateway(), resent.subject())
                                         .budget());

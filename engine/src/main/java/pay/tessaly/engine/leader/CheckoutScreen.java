@@ -73,9 +73,11 @@ final class CheckoutScreen extends SagaScreen<CheckoutCommand> {
                 && isRetired(checkout.gateway(), id);
     }
 
-    /** A shopper's challenge may take an hour, which is too long to be told to try again at once. */
+    /** A shopper's challenge may take an hour, and the other legs of one capture may take days, which is too long to be told to try again at once. */
     private static Answer untilCaptured(Checkout checkout) {
+        PerLeg legs = checkout.perLeg();
         return checkout.steps().authorization().hasSucceeded()
+                        && (legs == null || !legs.awaitsOtherLegs(checkout.steps()))
                 ? Answer.unavailable("the gateway has yet to answer a leg's capture; send the refund again")
                 : Answer.ok(Verdict.NOT_COMPLETED::writeReply);
     }

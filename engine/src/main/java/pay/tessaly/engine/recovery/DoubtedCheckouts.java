@@ -15,6 +15,7 @@ import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.BackgroundPace;
+import pay.tessaly.engine.gateway.GatewayAccounts;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.ShardFeed;
@@ -229,7 +230,12 @@ final class DoubtedCheckouts {
     }
 
     private void readRecord(Checkout checkout) {
-        new RecordSearch(checkout, GatewayRoster.of(reactor.view().newest()), searches, this::unknownRows)
+        new RecordSearch(
+                        checkout,
+                        GatewayRoster.of(reactor.view().newest()),
+                        GatewayAccounts.of(reactor.view().newest()),
+                        searches,
+                        this::unknownRows)
                 .start(ownRows(checkout).stream().map(Row::ref).toList(), record -> {
                     reads--;
                     commit(checkout, record);
@@ -297,7 +303,7 @@ final class DoubtedCheckouts {
         return rowsOf(checkout.key()).stream()
                 .filter(row -> !row.movement.type().isLateFact()
                         && (row.ref.kind() == Kind.CAPTURE || row.ref.kind() == Kind.REVERSAL)
-                        && checkout.order().legOf(row.ref.part()) >= 0)
+                        && (row.ref.part().isEmpty() || checkout.order().legOf(row.ref.part()) >= 0))
                 .toList();
     }
 

@@ -11,6 +11,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import pay.tessaly.engine.gateway.GatewayAccounts;
 import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.SpareHolds;
@@ -39,6 +40,7 @@ final class RecordSearch {
     private final Function<OperationRef, List<String>> unknownRows;
     private final Map<OperationRef, List<GatewayOperation>> found = new HashMap<>();
     private final GatewayRoster roster;
+    private final GatewayAccounts accounts;
     private int unanswered;
 
     /** Once it is chosen, the operations of other gateways no longer count. Their ids may be the same. */
@@ -48,12 +50,14 @@ final class RecordSearch {
     RecordSearch(
             Checkout checkout,
             GatewayRoster roster,
+            GatewayAccounts accounts,
             Searches searches,
             Function<OperationRef, List<String>> unknownRows) {
         this.unknownRows = unknownRows;
         this.checkout = checkout;
         this.searches = searches;
         this.roster = roster;
+        this.accounts = accounts;
         order = checkout.steps().attempted();
     }
 
@@ -89,18 +93,56 @@ final class RecordSearch {
         }
         boolean isUndone = found.entrySet().stream()
                 .anyMatch(each -> isUndoing(each.getKey()) && !each.getValue().isEmpty());
-        for (int leg = 0; leg < order.legCount(); leg++) {
-            String seller = order.legs().get(leg).seller();
+        for (String seller : partsToSearch()) {
             refs.add(ref(Kind.CAPTURE, seller, 1));
             if (!shown(ref(Kind.CAPTURE, seller, 1)).isEmpty()) {
+                Step known =
+                        checkout.steps().find(Kind.REVERSAL, checkout.steps().chargeOf(seller));
                 int last = Math.max(
-                        checkout.steps().reversal(leg).attempt(),
+                        known == null ? 0 : known.attempt(),
                         reversals(seller).mapToInt(OperationRef::attempt).max().orElse(0));
                 IntStream.rangeClosed(1, Math.max(1, last) + (isUndone && !isReversed(seller) ? ATTEMPTS_BEYOND : 0))
                         .forEach(attempt -> refs.add(ref(Kind.REVERSAL, seller, attempt)));
             }
         }
         return refs.stream();
+    }
+
+    /** The lost cluster may have had the other plan of steps, if it took the order to another gateway or the profile has changed since. */
+    private List<String> partsToSearch() {
+        if (isPlanFixed()) {
+            return partsOf(checkout.steps().hasOneCapture());
+        }
+        boolean likely = accounts.allowsOneCaptureOnly(roster.placeOf(checkout.gateway(), checkout.key()));
+        boolean mayBeOther = holds().findAny().isPresent() && !hasCaptures(likely);
+        return Stream.concat(
+                        partsOf(likely).stream(),
+                        mayBeOther || hasCaptures(!likely) ? partsOf(!likely).stream() : Stream.empty())
+                .toList();
+    }
+
+    private boolean isPlanFixed() {
+        return !checkout.steps().authorization().isOpen();
+    }
+
+    private List<String> partsOf(boolean oneCapture) {
+        return oneCapture
+                ? List.of("")
+                : order.legs().stream().map(Order.Leg::seller).toList();
+    }
+
+    private boolean hasCaptures(boolean oneCapture) {
+        return partsOf(oneCapture).stream()
+                .flatMap(part -> shown(ref(Kind.CAPTURE, part, 1)).stream())
+                .anyMatch(capture -> holds().anyMatch(hold -> hold.id().equals(capture.parent())));
+    }
+
+    /** Without a capture that shows the plan, the gateway's profile decides. */
+    private boolean hasOneCapture() {
+        if (isPlanFixed()) {
+            return checkout.steps().hasOneCapture();
+        }
+        return hasCaptures(true) || (accounts.allowsOneCaptureOnly(place) && !hasCaptures(false));
     }
 
     private boolean isUndoing(OperationRef ref) {
@@ -130,7 +172,7 @@ final class RecordSearch {
     /** That of a hold which it went on with, or else the last that it failed over to. */
     private int ownPlace() {
         int saved = roster.placeOf(checkout.gateway(), checkout.key());
-        if (!checkout.steps().authorization().isOpen() || checkout.awaitsShopper()) {
+        if (isPlanFixed() || checkout.awaitsShopper()) {
             return saved;
         }
         return holds().filter(hold -> rankOf(placeOf(hold)) >= rankOf(saved))
@@ -156,9 +198,12 @@ final class RecordSearch {
                 .map(this::placeOf)
                 .filter(each -> each != place)
                 .reduce(GatewaySet.NONE, GatewaySet::with, GatewaySet::with);
-        return others.isEmpty() && place == roster.placeOf(checkout.gateway(), checkout.key())
+        return others.isEmpty()
+                        && hasOneCapture() == checkout.steps().hasOneCapture()
+                        && place == roster.placeOf(checkout.gateway(), checkout.key())
                 ? Optional.empty()
-                : Optional.of(new RestorationCommand.Relocate(checkout.key(), GatewayNumber.of(place + 1), others));
+                : Optional.of(new RestorationCommand.Relocate(
+                        checkout.key(), GatewayNumber.of(place + 1), others, hasOneCapture()));
     }
 
     private boolean wasReleased(GatewayOperation hold) {
@@ -183,13 +228,14 @@ final class RecordSearch {
         }
         String holdId = hold == null ? knownHold() : hold.id();
         add(ref(Kind.VOID, "", 1), each -> each.parent().equals(holdId), traces);
-        for (Order.Leg leg : order.legs()) {
+        for (String part : partsOf(hasOneCapture())) {
+            long card = part.isEmpty() ? order.cardTotal() : order.card(order.legOf(part));
             Optional<GatewayOperation> capture = add(
-                    ref(Kind.CAPTURE, leg.seller(), 1),
+                    ref(Kind.CAPTURE, part, 1),
                     each -> each.parent().equals(holdId)
-                            && (each.amount() == leg.card() || LegTerms.ofLabel(each.reason()) != null),
+                            && (each.amount() == card || LegTerms.isLabelOf(order, each.reason())),
                     traces);
-            capture.ifPresent(parent -> reversals(leg.seller())
+            capture.ifPresent(parent -> reversals(part)
                     .forEach(ref -> add(
                             ref,
                             each -> each.parent().equals(parent.id()) && each.amount() <= parent.amount(),

@@ -35,6 +35,9 @@ import pay.tessaly.money.saga.Stored;
 public final class Checkout implements Saga {
     private static final long MANUAL_HOLD_MS = 7 * 24 * 3_600_000L;
 
+    /** An order's one capture may leave only at the deadline, with goods already shipped, so that comes this long before the hold ends. */
+    private static final long CAPTURE_MARGIN_MS = 6 * 3_600_000L;
+
     /** A gateway that authorized within this will capture as soon, so packing the checkout would be wasted. */
     private static final long QUICK_GATEWAY_MS = 150;
 
@@ -123,7 +126,7 @@ public final class Checkout implements Saga {
         this.createdAtMs = createdAtMs;
     }
 
-    static Checkout start(String id, Order order, Origin asked, Context context) {
+    static Checkout start(String id, Order order, Origin asked, boolean oneCapture, Context context) {
         Origin origin = asked.readableAt(context.level());
         var steps = new CheckoutSteps(
                 id, order, origin.gateway(), new Steps(CheckoutSteps.countFor(order.legCount()), context.nowMs()));
@@ -131,6 +134,7 @@ public final class Checkout implements Saga {
                 id, order, Text.of(origin.requester().key()), origin.requester().actor(), steps, context.nowMs());
         checkout.hasReleasedForm = !context.level().atLeast(FeatureLevel.V0_5);
         steps.holdLacksTerms = checkout.hasReleasedForm;
+        steps.oneCapture = oneCapture && order.needsCard();
         checkout.vouchedFor = context.isRestored() && context.level().atLeast(FeatureLevel.V0_6);
         checkout.changedAtMs = context.nowMs();
         checkout.deadlineMs = checkout.firstDeadlineMs();
@@ -143,12 +147,24 @@ public final class Checkout implements Saga {
     }
 
     long firstDeadlineMs() {
-        return createdAtMs + (order.manualCapture() ? MANUAL_HOLD_MS : order.timeoutS() * 1000L);
+        return createdAtMs + (order.manualCapture() ? assumedHoldMs() : order.timeoutS() * 1000L);
+    }
+
+    private long assumedHoldMs() {
+        return MANUAL_HOLD_MS - (steps.oneCapture ? CAPTURE_MARGIN_MS : 0);
+    }
+
+    /** Only while it has no hold, and so no capture. */
+    void moveTo(GatewayNumber gateway, boolean oneCapture) {
+        long patienceBeforeMs = patienceMs();
+        steps.gateway = gateway;
+        steps.oneCapture = oneCapture;
+        deadlineMs += patienceMs() - patienceBeforeMs;
     }
 
     /** How long it has from the start of a payment attempt. */
     long patienceMs() {
-        return order.manualCapture() && !captureAsked ? MANUAL_HOLD_MS : order.timeoutS() * 1000L;
+        return order.manualCapture() && !captureAsked ? assumedHoldMs() : order.timeoutS() * 1000L;
     }
 
     /** Whether it was declined, and waits for another of its {@link PaymentAttempts}. */
@@ -169,9 +185,9 @@ public final class Checkout implements Saga {
 
     /** A leg that is posting will be sold, and its sale is ahead of any refund in the seller's outbox queue. */
     public boolean isSold(int leg) {
-        return steps.perLeg != null
+        return (steps.perLeg != null && leg != NO_LEG)
                 ? steps.perLeg.state(leg).isSold()
-                : phase == Phase.POSTING || phase == Phase.COMPLETED;
+                : phase == Phase.POSTING || phase == Phase.RELEASING || phase == Phase.COMPLETED;
     }
 
     /** Release 0.2 refunded nothing before the ledger had the sale. */
@@ -184,7 +200,7 @@ public final class Checkout implements Saga {
         return steps.sold(leg);
     }
 
-    /** The card's part of {@link #sold}. */
+    /** The card's part of {@link #sold}, or the amount of a {@linkplain CheckoutSteps charge}. */
     public long soldCard(int leg) {
         return steps.soldCard(leg);
     }
@@ -202,13 +218,25 @@ public final class Checkout implements Saga {
                 && (steps.perLeg == null || steps.perLeg.state(leg) == PerLeg.State.WAITING);
     }
 
+    /** Whether the funds are held and the leg is asked for, but the order's one capture can't leave yet. That may take days. */
+    public boolean awaitsOtherLegs(int leg) {
+        PerLeg legs = steps.perLeg;
+        return phase == Phase.HELD
+                && legs != null
+                && legs.state(leg) == PerLeg.State.CAPTURING
+                && legs.awaitsOtherLegs(steps);
+    }
+
     public List<Order.Leg> waitingLegs() {
         return order.legs().stream().filter(leg -> awaitsCallOn(leg.seller())).toList();
     }
 
     /** Whether the leg's status can no longer change. */
     public boolean hasEnded(int leg) {
-        return isFinal() || (steps.perLeg != null && steps.perLeg.state(leg).hasEnded());
+        return isFinal()
+                || (steps.perLeg != null
+                        && leg != NO_LEG
+                        && steps.perLeg.state(leg).hasEnded());
     }
 
     public Returns returns() {
@@ -251,9 +279,9 @@ public final class Checkout implements Saga {
         return isFinal() || (reason() != Reason.NONE && !capturesInDoubt);
     }
 
-    /** Whether the latest attempt at the leg's reversal is of its whole capture, which the gateway refunds only once. */
-    public boolean reversesWhole(String seller) {
-        return steps.reversal(order.legOf(seller)).withheld() == 0;
+    /** Whether the latest attempt at this reversal is of its whole capture, which the gateway refunds only once. */
+    public boolean reversesWhole(String part) {
+        return steps.reversal(steps.chargeOf(part)).withheld() == 0;
     }
 
     public boolean hidesUndoing() {
@@ -356,7 +384,7 @@ public final class Checkout implements Saga {
     @Override
     public boolean isOutdated(OperationRef ref) {
         return ref.kind() == Kind.REVERSAL
-                && steps.reversal(order.legOf(ref.part())).isOutdated();
+                && steps.reversal(steps.chargeOf(ref.part())).isOutdated();
     }
 
     @Override

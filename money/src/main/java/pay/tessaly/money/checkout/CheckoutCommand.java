@@ -27,6 +27,7 @@ public sealed interface CheckoutCommand extends Command {
     int TRY_REFUND = 6;
     int UNDO = 7;
     int START = 8;
+    int START_WITH_ONE_CAPTURE = 35;
     int END_HOLD_WATCH = 15;
     int WATCH_HOLD = 16;
     int WAKE_DUE = 20;
@@ -117,47 +118,65 @@ public sealed interface CheckoutCommand extends Command {
     /**
      * @param origin a shard below V0_5 drops it, so that no checkout is refused during an upgrade
      * @param provedNew the leader has found that nothing has this id, which spares each replica a search of its index
+     * @param oneCapture the leader has placed it at a gateway that allows only one
      */
-    record Submit(String id, Order order, Origin origin, boolean provedNew) implements CheckoutCommand {
+    record Submit(String id, Order order, Origin origin, boolean provedNew, boolean oneCapture)
+            implements CheckoutCommand {
+        public Submit(String id, Order order, Origin origin, boolean provedNew) {
+            this(id, order, origin, provedNew, false);
+        }
+
         public Submit(String id, Order order) {
             this(id, order, Origin.UNKNOWN, false);
         }
 
         static Submit read(Decoder in) {
             Origin origin = Origin.readIfKnown(in);
-            return new Submit(in.text(), Order.read(in), origin, in.remaining() > 0 && in.flag());
+            return new Submit(
+                    in.text(),
+                    Order.read(in),
+                    origin,
+                    in.remaining() > 0 && in.flag(),
+                    in.remaining() > 0 && in.flag());
         }
 
         @Override
         public FeatureLevel since() {
-            return order.since();
+            return oneCapture ? FeatureLevel.V0_7 : order.since();
         }
 
         @Override
         public void write(Encoder out) {
             order.write(origin.writeIfKnown(out.number(SUBMIT)).text(id));
-            if (provedNew) {
+            if (oneCapture) {
+                out.flag(provedNew).flag(true);
+            } else if (provedNew) {
                 out.flag(true);
             }
         }
 
         public Submit at(GatewayNumber gateway) {
-            return new Submit(id, order, origin.at(gateway), provedNew);
+            return new Submit(id, order, origin.at(gateway), provedNew, oneCapture);
+        }
+
+        public Submit withOneCapture() {
+            return new Submit(id, order, origin, provedNew, true);
         }
 
         /** From V0_5 on the order is all the rest of the command, so no replica need walk it to find its end. */
         public Command asProvedNew(FeatureLevel level) {
             if (level.atLeast(FeatureLevel.V0_5)) {
-                return out -> order.write(origin.writeIfKnown(out.number(START)).text(id));
+                return out -> order.write(origin.writeIfKnown(out.number(oneCapture ? START_WITH_ONE_CAPTURE : START))
+                        .text(id));
             }
             return new Submit(id, order, origin, true);
         }
 
-        private static Submit readStart(Decoder in) {
+        private static Submit readStart(Decoder in, boolean oneCapture) {
             Origin origin = Origin.readIfKnown(in);
             String id = in.text();
             byte[] order = in.rest();
-            return new Submit(id, new Order(order, 0, order.length), origin, true);
+            return new Submit(id, new Order(order, 0, order.length), origin, true, oneCapture);
         }
     }
 
@@ -246,21 +265,29 @@ public sealed interface CheckoutCommand extends Command {
     }
 
     /** This attempt at an authorization is in doubt, and the next is to go to another gateway. */
-    record FailOver(OperationRef ref, GatewayNumber to) implements CheckoutCommand {
+    record FailOver(OperationRef ref, GatewayNumber to, boolean oneCapture) implements CheckoutCommand {
         @Override
         public FeatureLevel since() {
-            return FeatureLevel.V0_5;
+            return oneCapture ? FeatureLevel.V0_7 : FeatureLevel.V0_5;
         }
 
         @Override
         public void write(Encoder out) {
             ref.write(out.number(FAIL_OVER));
             out.number(to.number());
+            if (oneCapture) {
+                out.flag(true);
+            }
         }
     }
 
     /** @param gateway the leader fills it in */
-    record Attempt(String id, int number, Tender tender, GatewayNumber gateway) implements CheckoutCommand {
+    record Attempt(String id, int number, Tender tender, GatewayNumber gateway, boolean oneCapture)
+            implements CheckoutCommand {
+        public Attempt(String id, int number, Tender tender, GatewayNumber gateway) {
+            this(id, number, tender, gateway, false);
+        }
+
         @Override
         public FeatureLevel since() {
             return FeatureLevel.V0_7;
@@ -269,7 +296,7 @@ public sealed interface CheckoutCommand extends Command {
         @Override
         public void write(Encoder out) {
             tender.write(out.number(ATTEMPT).text(id).number(number));
-            out.number(gateway.number());
+            out.number(gateway.number()).flag(oneCapture);
         }
     }
 
@@ -390,7 +417,7 @@ public sealed interface CheckoutCommand extends Command {
     record Allocate(ChargebackAllocation asked) implements CheckoutCommand {
         @Override
         public FeatureLevel since() {
-            return FeatureLevel.V0_5;
+            return asked.isOfShare() ? FeatureLevel.V0_7 : FeatureLevel.V0_5;
         }
 
         @Override
@@ -483,7 +510,10 @@ public sealed interface CheckoutCommand extends Command {
     /** For a command from the log. Its leader has made it or read it, so its legs aren't checked again. */
     static CheckoutCommand readCommitted(Decoder in) {
         if (in.skipIf(START)) {
-            return Submit.readStart(in);
+            return Submit.readStart(in, false);
+        }
+        if (in.skipIf(START_WITH_ONE_CAPTURE)) {
+            return Submit.readStart(in, true);
         }
         return in.skipIf(CAPTURED) ? Captured.readUnchecked(in) : read(in);
     }
@@ -499,8 +529,10 @@ public sealed interface CheckoutCommand extends Command {
             case CAPTURE_LEG -> new CaptureLeg(in.text(), in.text(), LegTerms.read(in));
             case CANCEL_LEG -> new CancelLeg(in.text(), in.text());
             case CHALLENGED -> new Challenged(OperationRef.read(in), in.text(), in.text());
-            case FAIL_OVER -> new FailOver(OperationRef.read(in), GatewayNumber.of(in.count()));
-            case ATTEMPT -> new Attempt(in.text(), in.count(), Tender.read(in), GatewayNumber.of(in.count()));
+            case FAIL_OVER ->
+                new FailOver(OperationRef.read(in), GatewayNumber.of(in.count()), in.remaining() > 0 && in.flag());
+            case ATTEMPT ->
+                new Attempt(in.text(), in.count(), Tender.read(in), GatewayNumber.of(in.count()), in.flag());
             case RESUME -> new Resume(in.text());
             case PASSED_IN_TIME -> new PassedInTime(in.text());
             case UNDO -> new Undo(in.text(), in.choice(Checkout.Reason.ALL));

@@ -17,13 +17,28 @@ final class CheckoutEntries {
         if (checkout.steps.reversal(leg).isReduced()) {
             context.clawbacks().review(checkout, leg, true, context);
         }
-        post(checkout, EntryKind.SALE, leg, checkout.steps.capture(leg), context);
+        post(checkout, EntryKind.SALE, leg, checkout.steps.capture(leg), 0, context);
     }
 
-    static void post(Checkout checkout, EntryKind kind, int leg, Step step, Context context) {
+    /** The charge of a checkout that is being undone has succeeded, and is owed back to the shopper. */
+    static void postHeld(Checkout checkout, int charge, Context context) {
+        Step capture = checkout.steps.capture(charge);
+        checkout.steps.legsOf(charge).forEach(leg -> post(checkout, EntryKind.CAPTURE_HELD, leg, capture, 0, context));
+    }
+
+    static void postReversed(Checkout checkout, int charge, Context context) {
+        Step reversal = checkout.steps.reversal(charge);
+        long[] withheld = context.clawbacks().withheldByLeg(checkout, charge);
+        checkout.steps
+                .legsOf(charge)
+                .filter(leg -> withheld[leg] < checkout.soldCard(leg))
+                .forEach(leg -> post(checkout, EntryKind.CAPTURE_REVERSED, leg, reversal, withheld[leg], context));
+    }
+
+    private static void post(Checkout checkout, EntryKind kind, int leg, Step step, long withheld, Context context) {
         Funding sources = checkout.steps.soldFunding(leg);
-        boolean isWhole = kind == EntryKind.SALE || (step.withheld() == 0 && sources.isEmpty());
-        Split split = isWhole ? checkout.steps.soldSplit(leg) : Split.whole(checkout.soldCard(leg) - step.withheld());
+        boolean isWhole = kind == EntryKind.SALE || (withheld == 0 && sources.isEmpty());
+        Split split = isWhole ? checkout.steps.soldSplit(leg) : Split.whole(checkout.soldCard(leg) - withheld);
         checkout.unposted++;
         Deferral deferral = kind == EntryKind.SALE ? checkout.order().deferral(leg) : null;
         Funding funding = kind == EntryKind.SALE ? sources : Funding.NONE;

@@ -42,6 +42,7 @@ final class CheckoutForm {
     private static final int VOUCHED_FOR = 256;
     private static final int MAY_LOOK_WANTED = 512;
     private static final int LOST_ITS_WAIT = 1024;
+    private static final int ONE_CAPTURE = 2048;
 
     private static final int GATEWAY = 1;
     private static final int ACTOR = 2;
@@ -73,6 +74,7 @@ final class CheckoutForm {
                         | (checkout.resent ? RESENT : 0)
                         | (checkout.vouchedFor ? VOUCHED_FOR : 0)
                         | (checkout.lostItsWait ? LOST_ITS_WAIT : 0)
+                        | (steps.oneCapture ? ONE_CAPTURE : 0)
                         | (steps.skipsVoidKeys ? SKIPS_VOID_KEYS : 0)
                         | (steps.voidNamesLegs ? VOID_NAMES_LEGS : 0)
                         | (deadlineMoved ? DEADLINE_MOVED : 0)
@@ -129,6 +131,7 @@ final class CheckoutForm {
         checkout.lostItsWait = (flags & LOST_ITS_WAIT) != 0;
         steps.skipsVoidKeys = (flags & SKIPS_VOID_KEYS) != 0;
         steps.holdLacksTerms = (flags & HOLD_LACKS_TERMS) != 0;
+        steps.oneCapture = (flags & ONE_CAPTURE) != 0;
         steps.voidNamesLegs = (flags & VOID_NAMES_LEGS) != 0;
         checkout.deadlineMs =
                 (flags & DEADLINE_MOVED) != 0 ? createdAtMs + fields.number(DEADLINE) : checkout.firstDeadlineMs();

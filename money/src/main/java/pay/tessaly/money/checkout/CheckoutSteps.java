@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.Text;
 import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.GatewayCall;
@@ -18,9 +20,18 @@ import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Step;
 import pay.tessaly.money.saga.Steps;
 
-/** The gateway operations of one checkout, and the call that each stands for. A void has no leg, nor has the hold. */
+/**
+ * The gateway operations of one checkout, and the call that each stands for. A void has no leg, nor has the hold.
+ *
+ * <p>A <b>charge</b> is one capture and the reversal that may undo it. Usually each leg has its own, numbered like the leg. At a gateway
+ * that allows only {@linkplain #hasOneCapture one capture}, all legs share the charge {@link #NO_LEG}. Rules about calls go by charges,
+ * and rules about entries by legs, so both plans of steps are the same saga.
+ */
 public final class CheckoutSteps {
-    static final int NO_LEG = -1;
+    public static final int NO_LEG = -1;
+
+    private static final int NO_CHARGE = -2;
+
     private static final int STEPS_OF_THE_HOLD = 2;
     private static final int STEPS_OF_A_LEG = 2;
 
@@ -34,6 +45,9 @@ public final class CheckoutSteps {
     GatewayNumber gateway;
 
     GatewaySet abandoned = GatewaySet.NONE;
+
+    /** It follows the gateway, and so is fixed before any capture can leave. Since V0_7. */
+    boolean oneCapture;
 
     /** In the order of the binary form: the authorization, the void, then each leg's capture and reversal. */
     final Steps all;
@@ -116,12 +130,75 @@ public final class CheckoutSteps {
         return all.get(1);
     }
 
+    /** That of a leg or of a charge. A leg that is no part of the order's one capture has an unused step. */
     public Step capture(int leg) {
-        return all.get(STEPS_OF_THE_HOLD + STEPS_OF_A_LEG * leg);
+        return stepOf(leg, 0);
     }
 
     public Step reversal(int leg) {
-        return all.get(STEPS_OF_THE_HOLD + STEPS_OF_A_LEG * leg + 1);
+        return stepOf(leg, 1);
+    }
+
+    private Step stepOf(int leg, int which) {
+        if (!oneCapture) {
+            return all.get(STEPS_OF_THE_HOLD + STEPS_OF_A_LEG * leg + which);
+        }
+        return leg == NO_LEG || isCharged(leg) ? all.get(STEPS_OF_THE_HOLD + which) : new Step();
+    }
+
+    public boolean hasOneCapture() {
+        return oneCapture;
+    }
+
+    private boolean isCharged(int leg) {
+        return order.needsCard(leg) && (perLeg == null || perLeg.terms(leg) != null);
+    }
+
+    /** With {@link #endOfCharges}, the bounds of a loop over all charges. */
+    public int firstCharge() {
+        return oneCapture ? NO_LEG : 0;
+    }
+
+    public int endOfCharges() {
+        return oneCapture ? NO_LEG + 1 : order.legCount();
+    }
+
+    public IntStream charges() {
+        return IntStream.range(firstCharge(), endOfCharges());
+    }
+
+    public boolean isCharge(int number) {
+        return number >= firstCharge() && number < endOfCharges();
+    }
+
+    /** The charge that a call with this {@link OperationRef#part} is about, if the result {@link #isCharge is one}. */
+    public int chargeOf(String part) {
+        return chargeOf(Text.of(part));
+    }
+
+    int chargeOf(Text part) {
+        if (oneCapture) {
+            return part.isEmpty() ? NO_LEG : NO_CHARGE;
+        }
+        return order.legOf(part);
+    }
+
+    int chargeOfLeg(int leg) {
+        return oneCapture ? NO_LEG : leg;
+    }
+
+    public String partOf(int charge) {
+        return charge == NO_LEG ? "" : order.seller(charge).toString();
+    }
+
+    /** The legs that the charge pays for. */
+    public IntStream legsOf(int charge) {
+        return charge == NO_LEG ? IntStream.range(0, order.legCount()).filter(this::isCharged) : IntStream.of(charge);
+    }
+
+    /** Whether the card pays anything of a leg or a charge. */
+    public boolean needsCard(int charge) {
+        return charge == NO_LEG ? soldCard(NO_LEG) > 0 : order.needsCard(charge);
     }
 
     Order.Leg sold(int leg) {
@@ -133,6 +210,11 @@ public final class CheckoutSteps {
     // The parts of {@link #sold}, which decodes every leg.
 
     long soldCard(int leg) {
+        if (leg == NO_LEG) {
+            return perLeg == null
+                    ? order.cardTotal()
+                    : legsOf(NO_LEG).mapToLong(this::soldCard).sum();
+        }
         return perLeg == null ? order.card(leg) : sold(leg).card();
     }
 
@@ -157,7 +239,7 @@ public final class CheckoutSteps {
     }
 
     boolean isPaid(int leg) {
-        return capture(leg).hasSucceeded() || !order.needsCard(leg);
+        return capture(leg).hasSucceeded() || !needsCard(leg);
     }
 
     /** What is left of the hold. A capture has left it even if it is then refunded. */
@@ -170,8 +252,8 @@ public final class CheckoutSteps {
     }
 
     boolean allCaptured() {
-        for (int leg = 0; leg < order.legCount(); leg++) {
-            if (!isPaid(leg)) {
+        for (int charge = firstCharge(); charge < endOfCharges(); charge++) {
+            if (!isPaid(charge)) {
                 return false;
             }
         }
@@ -183,13 +265,12 @@ public final class CheckoutSteps {
     }
 
     /** Null if the checkout has no such step. */
-    @Nullable
-    Step find(Kind kind, int leg) {
+    public @Nullable Step find(Kind kind, int charge) {
         return switch (kind) {
             case AUTHORIZATION -> authorization();
             case VOID -> voiding();
-            case CAPTURE -> leg == NO_LEG ? null : capture(leg);
-            case REVERSAL -> leg == NO_LEG ? null : reversal(leg);
+            case CAPTURE -> isCharge(charge) ? capture(charge) : null;
+            case REVERSAL -> isCharge(charge) ? reversal(charge) : null;
             case REFUND, PAYOUT -> null;
         };
     }
@@ -232,18 +313,18 @@ public final class CheckoutSteps {
         }
     }
 
-    /** The call that a leg's first attempt makes on this hold, whether or not the step is open. */
-    public GatewayCall firstCapture(int leg, String hold, long sinceMs) {
-        var ref = new OperationRef(Kind.CAPTURE, checkout, order.seller(leg).toString(), 1);
-        return new GatewayCall(ref, gateway, sinceMs, order.card(leg), order.currency(), hold, GatewayCall.PLAIN);
+    /** The call that a charge's first attempt makes on this hold, whether or not the step is open. */
+    public GatewayCall firstCapture(int charge, String hold, long sinceMs) {
+        var ref = new OperationRef(Kind.CAPTURE, checkout, partOf(charge), 1);
+        return new GatewayCall(ref, gateway, sinceMs, soldCard(charge), order.currency(), hold, GatewayCall.PLAIN);
     }
 
     void forEachOpenCall(Consumer<GatewayCall> action) {
         ifOpen(Kind.AUTHORIZATION, NO_LEG, action);
         ifOpen(Kind.VOID, NO_LEG, action);
-        for (int leg = 0; leg < order.legCount(); leg++) {
-            ifOpen(Kind.CAPTURE, leg, action);
-            ifOpen(Kind.REVERSAL, leg, action);
+        for (int charge = firstCharge(); charge < endOfCharges(); charge++) {
+            ifOpen(Kind.CAPTURE, charge, action);
+            ifOpen(Kind.REVERSAL, charge, action);
         }
     }
 
@@ -252,10 +333,8 @@ public final class CheckoutSteps {
         if (!step.isOpen() || challenge != null) {
             return;
         }
-        String part = kind == Kind.AUTHORIZATION
-                ? attemptPart()
-                : leg == NO_LEG ? "" : order.seller(leg).toString();
-        long amount = leg == NO_LEG ? order.cardTotal() : soldCard(leg);
+        String part = kind == Kind.AUTHORIZATION ? attemptPart() : partOf(leg);
+        long amount = kind == Kind.AUTHORIZATION || kind == Kind.VOID ? order.cardTotal() : soldCard(leg);
         String subject = kind == Kind.AUTHORIZATION
                 ? attempted().tokenAt(gateway)
                 : (kind == Kind.REVERSAL ? capture(leg) : authorization()).operation();
@@ -278,7 +357,10 @@ public final class CheckoutSteps {
                 yield perLeg == null
                         ? GatewayCall.PLAIN
                         : new GatewayCall.OneLeg(
-                                LegTerms.label(sold(leg).split(), perLeg.emptiedBefore(leg), perLeg.captureId(leg)));
+                                oneCapture
+                                        ? LegDecisions.label(order, perLeg)
+                                        : LegTerms.label(
+                                                sold(leg).split(), perLeg.emptiedBefore(leg), perLeg.captureId(leg)));
             }
             case VOID, REVERSAL ->
                 new GatewayCall.Undoing(

@@ -2,15 +2,18 @@ package pay.tessaly.money.checkout;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Funding;
-import pay.tessaly.money.journal.ProRata;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.Decline;
@@ -45,6 +48,7 @@ public final class Clawbacks {
     }
 
     /**
+     * @param seller empty if the fact concerns all the legs of a {@link SharedCapture}
      * @param capture the gateway's id of the leg's capture
      * @param operation that of the fact
      * @param refund the id of a client's refund that failed, otherwise empty
@@ -86,11 +90,11 @@ public final class Clawbacks {
     }
 
     final Orchestrator shard;
-    private final Refundable refundable;
+    final Refundable refundable;
     private final Supplier<Suspense> suspense;
 
     /** How much more has been charged back than the entries so far tell. The next entry takes it, so it is 0 between commands. */
-    private long untold;
+    long untold;
 
     Clawbacks(Orchestrator shard, Refundable refundable, Supplier<Suspense> suspense) {
         this.suspense = suspense;
@@ -102,57 +106,77 @@ public final class Clawbacks {
         return suspense.get();
     }
 
-    /** Whether the fact agrees with those that its leg has already. */
-    public boolean admits(Fact fact, Step capture) {
-        LegBalance balance = refundable.find(fact.checkout, fact.seller);
+    /** Whether the fact agrees with those that its leg has already. Legs that share a capture all have the same ones. */
+    public boolean admits(Checkout checkout, Fact fact) {
+        int leg = legsOf(checkout, fact)[0];
+        LegBalance balance = refundable.find(fact.checkout, checkout.steps.partOf(leg));
         if (shard.level().atLeast(FeatureLevel.V0_4)) {
             return balance.capture.isEmpty()
                     || balance.capture.equals(fact.capture)
-                    || capture.operation().equals(fact.capture);
+                    || checkout.steps.capture(leg).operation().equals(fact.capture);
         }
         return (balance.capture.isEmpty() || balance.capture.equals(fact.capture))
                 && (fact.kind != Kind.CHARGEBACK_REVERSAL || fact.amount <= balance.chargedBack);
     }
 
-    Verdict book(Checkout checkout, Fact fact, Context context) {
-        LegBalance balance = refundable.find(fact.checkout, fact.seller);
-        int leg = checkout.order().legOf(fact.seller);
-        Step reversal = checkout.steps().reversal(leg);
-        if (!balance.capture.isEmpty() && !balance.capture.equals(fact.capture)) {
-            // Those facts were of another capture with the same reference. Their break stays, for an operator.
-            balance.chargedBack = 0;
-            balance.excess = 0;
-            balance.breakNumber = 0;
+    private static int[] legsOf(Checkout checkout, Fact fact) {
+        return checkout.steps.legsOf(checkout.order().legOf(fact.seller)).toArray();
+    }
+
+    SharedCapture shared(Checkout checkout) {
+        return new SharedCapture(checkout, this);
+    }
+
+    /** What each leg would bear of a fact about several, were it booked now. Legs that bear nothing are left out. */
+    public List<LegShare> sharesOf(Checkout checkout, Fact fact) {
+        long[] amounts = shared(checkout).divide(fact);
+        return IntStream.range(0, amounts.length)
+                .filter(leg -> amounts[leg] > 0)
+                .mapToObj(leg -> new LegShare(checkout.steps.partOf(leg), amounts[leg]))
+                .toList();
+    }
+
+    /** How much of each leg, by its position, the latest attempt at a charge's reversal leaves out. */
+    long[] withheldByLeg(Checkout checkout, int charge) {
+        if (charge == CheckoutSteps.NO_LEG) {
+            return shared(checkout).withheldByLeg();
         }
-        balance.capture = fact.capture;
-        balance.operation = fact.operation;
+        long[] withheld = new long[checkout.order().legCount()];
+        withheld[charge] = checkout.steps.reversal(charge).withheld();
+        return withheld;
+    }
+
+    /** All legs take the fact before any is reviewed, since the reversal that they may share goes by their sum. */
+    Verdict book(Checkout checkout, Fact fact, Context context) {
+        int[] legs = legsOf(checkout, fact);
+        int charge = checkout.steps.chargeOfLeg(legs[0]);
+        Step reversal = checkout.steps.reversal(charge);
         Refund returned = fact.refund.isEmpty()
                 ? null
                 : (Refund) requireNonNull(shard.find(Saga.key(fact.checkout, fact.refund)));
-        long disputedBefore = balance.chargedBack;
-
-        switch (fact.kind) {
-            case CHARGEBACK -> balance.dispute(fact.amount, context.level());
-            case CHARGEBACK_REVERSAL -> {
-                long undone = balance.win(fact.amount, context.level());
-                balance.remember(past -> past.afterWin(fact.amount).afterUndoingAllocations(undone), context);
-            }
-            case CAPTURE_FAILURE -> balance.captureFailed = true;
-            case REFUND_FAILURE -> {
-                if (returned != null) {
-                    balance.giveBack(returned, context);
-                } else if (checkout.isFinal()
-                        || shard.restoration().takesFactsAsLate()
-                        || !context.level().atLeast(FeatureLevel.V0_4)) {
-                    balance.reversalReturned += fact.amount;
-                } else {
-                    reverseAgain(checkout, reversal, fact, context);
-                }
-            }
+        long[] amounts = new long[checkout.order().legCount()];
+        if (fact.seller.isEmpty()) {
+            amounts = shared(checkout).divideAndSave(fact);
+        } else {
+            amounts[legs[0]] = fact.amount;
         }
-        untold = balance.chargedBack - disputedBefore;
-        new Review(checkout, leg, balance, context).run(false);
-        untold = 0;
+        boolean isLate = checkout.isFinal()
+                || shard.restoration().takesFactsAsLate()
+                || !context.level().atLeast(FeatureLevel.V0_4);
+        if (fact.kind == Kind.REFUND_FAILURE && returned == null && !isLate) {
+            reverseAgain(checkout, charge, fact, amounts, context);
+            amounts = new long[amounts.length];
+        }
+        List<Runnable> reviews = new ArrayList<>();
+        for (int leg : legs) {
+            LegBalance balance = refundable.find(fact.checkout, checkout.steps.partOf(leg));
+            balance.beOf(fact.capture);
+            balance.operation = fact.operation;
+            long disputedBefore = balance.chargedBack;
+            take(fact.kind, amounts[leg], returned, balance, context);
+            reviews.add(prepareReview(checkout, leg, balance, balance.chargedBack - disputedBefore, context));
+        }
+        reviews.forEach(Runnable::run);
         if (returned != null) {
             String currency = checkout.order().currency();
             context.post(
@@ -174,9 +198,69 @@ public final class Clawbacks {
         if (reversal.isOutdated()) {
             context.effects()
                     .outdated(new OperationRef(
-                            OperationRef.Kind.REVERSAL, fact.checkout, fact.seller, reversal.attempt()));
+                            OperationRef.Kind.REVERSAL,
+                            fact.checkout,
+                            checkout.steps.partOf(charge),
+                            reversal.attempt()));
         }
         return Verdict.OK;
+    }
+
+    private static void take(Kind kind, long amount, @Nullable Refund returned, LegBalance balance, Context context) {
+        switch (kind) {
+            case CHARGEBACK -> balance.dispute(amount, context.level());
+            case CHARGEBACK_REVERSAL -> {
+                if (amount > 0) {
+                    long undone = balance.win(amount, context.level());
+                    balance.remember(past -> past.afterWin(amount).afterUndoingAllocations(undone), context);
+                }
+            }
+            case CAPTURE_FAILURE -> balance.captureFailed = true;
+            case REFUND_FAILURE -> {
+                if (returned != null) {
+                    balance.giveBack(returned, context);
+                } else {
+                    balance.reversalReturned += amount;
+                }
+            }
+        }
+    }
+
+    /** @param disputed how much more the leg has been charged back since its last review */
+    private Runnable prepareReview(Checkout checkout, int leg, LegBalance balance, long disputed, Context context) {
+        if (checkout.steps.oneCapture) {
+            refundable.save(checkout.key(), checkout.steps.partOf(leg), balance);
+        }
+        return () -> {
+            untold = disputed;
+            new LegReview(this, checkout, leg, balance, context).run(false);
+            untold = 0;
+        };
+    }
+
+    /** See {@link SharedCapture#divideWithout}. */
+    void divideWithout(Checkout checkout, int leg, long card, int firstDispute, Context context) {
+        SharedCapture capture = shared(checkout);
+        reviewMoved(checkout, capture, capture.divideWithout(leg, card, firstDispute, context.level()), context);
+    }
+
+    private void reviewMoved(Checkout checkout, SharedCapture capture, long[] more, Context context) {
+        capture.save();
+        checkout.steps
+                .legsOf(CheckoutSteps.NO_LEG)
+                .filter(leg -> more[leg] != 0)
+                .boxed()
+                .sorted(Comparator.comparingLong(leg -> -more[leg]))
+                .forEach(leg -> prepareReview(checkout, leg, capture.balanceOf(leg), more[leg], context)
+                        .run());
+    }
+
+    List<Refund> refundsInFlight(Checkout checkout, String seller) {
+        return shard.openRefunds().stream()
+                .filter(refund -> refund.step().isOpen()
+                        && refund.seller().equals(seller)
+                        && Saga.ownerOf(refund.key()).equals(checkout.key()))
+                .toList();
     }
 
     /** Each entry of a review, and of its breaks, passes through here. */
@@ -207,12 +291,13 @@ public final class Clawbacks {
             return Verdict.NOT_FOUND;
         }
         int leg = checkout.order().legOf(asked.seller());
-        LegBalance balance = refundable.find(asked.checkout(), asked.seller());
+        LegBalance balance = refundable.find(asked.checkout(), checkout.steps.partOf(leg));
         Split moved = asked.moved();
-        long mostWon = asked.chargeback() - balance.openDisputes.unwonOf(asked.chargeback(), 0);
+        long chargeback = asked.isOfShare() ? SharedCapture.shareOf(asked.operation(), balance) : asked.chargeback();
+        long mostWon = chargeback - balance.openDisputes.unwonOf(chargeback, 0);
         long wonSince = wasLost ? Math.min(mostWon, balance.past(context).wonUnallocated()) : 0;
-        long open = balance.unwonOf(asked.chargeback(), context.level());
-        long most = Math.min(asked.chargeback(), open + wonSince);
+        long open = balance.unwonOf(chargeback, context.level());
+        long most = Math.min(chargeback, open + wonSince);
         if (wonSince > 0 && disputed == 0 && context.level().atLeast(FeatureLevel.V0_6)) {
             return Verdict.ORDER_UNKNOWN;
         }
@@ -233,11 +318,11 @@ public final class Clawbacks {
             return verdict;
         }
         balance.reallocations = balance.reallocations.plus(standing);
-        balance.openDisputes = balance.openDisputes.without(asked.chargeback());
+        balance.openDisputes = balance.openDisputes.without(chargeback);
         balance.remember(past -> past.afterUndoingAllocations(won), context);
         balance.mayBeUneven = true;
-        new Review(checkout, leg, balance, context).run(false);
-        ChargebackAllocation saved = asked.at(context.nowMs());
+        new LegReview(this, checkout, leg, balance, context).run(false);
+        ChargebackAllocation saved = asked.at(checkout.steps.partOf(leg), context.nowMs());
         refundable.history().append(Stored.CHARGEBACK_ALLOCATION, saved.key(), saved);
         context.effects()
                 .accepted(new Act(
@@ -269,16 +354,27 @@ public final class Clawbacks {
     }
 
     /** The money is due to the shopper again. {@link Compensation} opens the next attempt. */
-    private void reverseAgain(Checkout checkout, Step reversal, Fact fact, Context context) {
+    private void reverseAgain(Checkout checkout, int charge, Fact fact, long[] amounts, Context context) {
         String currency = checkout.order().currency();
-        var ref = new OperationRef(OperationRef.Kind.REVERSAL, fact.checkout, fact.seller, reversal.attempt());
+        Step reversal = checkout.steps.reversal(charge);
+        var ref = new OperationRef(
+                OperationRef.Kind.REVERSAL, fact.checkout, checkout.steps.partOf(charge), reversal.attempt());
         shard.declines().saveToBeMatched(new Decline(ref, fact.operation, currency, fact.amount), checkout.gateway());
         reversal.waive();
-        Split amount = Split.whole(fact.amount);
-        context.post(
-                new Entry(EntryKind.CLAWBACK_RELEASED, fact.seller, currency, amount, fact.checkout, "", fact.operation)
-                        .at(checkout.gateway()),
-                null);
+        checkout.steps
+                .legsOf(charge)
+                .filter(leg -> amounts[leg] > 0)
+                .forEach(leg -> context.post(
+                        new Entry(
+                                        EntryKind.CLAWBACK_RELEASED,
+                                        checkout.steps.partOf(leg),
+                                        currency,
+                                        Split.whole(amounts[leg]),
+                                        fact.checkout,
+                                        "",
+                                        fact.operation)
+                                .at(checkout.gateway()),
+                        null));
     }
 
     /**
@@ -289,7 +385,7 @@ public final class Clawbacks {
         LegBalance balance =
                 refundable.find(checkout.key(), checkout.order().legs().get(leg).seller());
         if (!balance.hasRoomFor(checkout.sold(leg), card, funding)) {
-            new Review(checkout, leg, balance, context).makeRoom(card, funding);
+            new LegReview(this, checkout, leg, balance, context).makeRoom(card, funding);
         }
     }
 
@@ -298,15 +394,20 @@ public final class Clawbacks {
         LegBalance balance = refundable.find(checkoutId, seller);
         if (!balance.capture.isEmpty() || balance.mayBeUneven) {
             Checkout checkout = (Checkout) requireNonNull(shard.find(checkoutId));
-            new Review(checkout, checkout.order().legOf(seller), balance, context).run(false);
+            new LegReview(this, checkout, checkout.order().legOf(seller), balance, context).run(false);
         }
     }
 
-    /** After a step of a leg with late facts has ended, or just before its sale is posted. */
+    /** After a step of a charge with late facts has ended. */
+    void reviewCharge(Checkout checkout, int charge, Context context) {
+        checkout.steps.legsOf(charge).forEach(leg -> review(checkout, leg, false, context));
+    }
+
+    /** For a leg with late facts, as just before its sale is posted. */
     void review(Checkout checkout, int leg, boolean isBeingSold, Context context) {
         LegBalance balance =
                 refundable.find(checkout.key(), checkout.order().legs().get(leg).seller());
-        new Review(checkout, leg, balance, context).run(isBeingSold);
+        new LegReview(this, checkout, leg, balance, context).run(isBeingSold);
     }
 
     /** Takes over a chargeback that release 0.2 booked, which counted the seller's part of it as refunded. */
@@ -342,244 +443,11 @@ public final class Clawbacks {
                     .slips()
                     .forEach(slip ->
                             suspense.get().makeGood(slip, correction.checkout(), correction.seller(), context.nowMs()));
-            Review review = new Review(checkout, checkout.order().legOf(correction.seller()), balance, context);
+            LegReview review =
+                    new LegReview(this, checkout, checkout.order().legOf(correction.seller()), balance, context);
             review.reclaim(Stream.concat(correction.breaks().stream(), Stream.of(balance.breakNumber)), Renewed.OPEN);
             review.run(false);
         }
         return Verdict.OK;
-    }
-
-    /** Brings one leg's entries in line with its state. Debits of the seller go first, so that no payout slips between. */
-    private final class Review {
-        private final Checkout checkout;
-        private final int leg;
-        private final Order.Leg sold;
-        private final Step capture;
-        private final Step reversal;
-        private final LegBalance balance;
-        private final Context context;
-
-        Review(Checkout checkout, int leg, LegBalance balance, Context context) {
-            this.checkout = checkout;
-            this.balance = balance;
-            this.context = context;
-            this.leg = leg;
-            sold = checkout.sold(leg);
-            capture = checkout.steps().capture(leg);
-            reversal = checkout.steps().reversal(leg);
-        }
-
-        void run(boolean isBeingSold) {
-            boolean isSold = isBeingSold || checkout.isSold(leg);
-            // A fact may come before its capture's answer. If that names another operation, the fact isn't this leg's.
-            boolean isOwn = capture.isOpen()
-                    || (capture.isUnused() && !checkout.isFinal())
-                    || (capture.hasSucceeded() && capture.operation().equals(balance.capture));
-            long takenBack = balance.takenBack(sold);
-            long held = 0;
-            if (isOwn && isSold) {
-                if (context.level().atLeast(FeatureLevel.V0_4)) {
-                    shareWithSeller(0, Funding.NONE);
-                } else {
-                    chargeSeller(
-                            Math.min(takenBack - balance.bySeller - balance.unsold, balance.refundable(sold.split())));
-                }
-                held = holdForRefunds(takenBack - balance.bySeller - balance.cardUnsold());
-            } else if (isOwn && reversal.hasSucceeded()) {
-                held = reversal.withheld();
-            } else if (isOwn) {
-                long amount = sold.card();
-                held = checkout.isFinal() ? amount : Math.min(takenBack, amount);
-            }
-            if (!isSold && !checkout.isFinal() && !reversal.hasSucceeded()) {
-                reversal.withhold(held);
-            }
-            post(held - balance.held, EntryKind.CLAWBACK_HELD, EntryKind.CLAWBACK_RELEASED);
-            balance.held = held;
-            suspend(takenBack - balance.bySeller - balance.cardUnsold() - held + Math.min(0, balance.chargedBack));
-            if (balance.mayBeUneven) {
-                evenOut();
-            }
-            refundable.save(checkout.key(), sold.seller(), balance);
-        }
-
-        /** A refund's shares are fixed when it is reserved, and are in proportion only together with all that came before.
-         * Those that were chosen stand as they are, unless the sale was never paid for. */
-        private void evenOut() {
-            Split whole = sold.split();
-            Split given = balance.refunded;
-            boolean stand = balance.isAllocated() && !balance.captureFailed;
-            long fee = (stand
-                            ? balance.feeBesideRefunds
-                            : ProRata.shortfall(whole.fee(), whole.amount(), given.fee(), given.amount()))
-                    - balance.evenedFee;
-            long tax = (stand
-                            ? balance.taxBesideRefunds
-                            : ProRata.shortfall(whole.tax(), whole.amount(), given.tax(), given.amount()))
-                    - balance.evenedTax;
-            if ((fee != 0 || tax != 0) && refundsInFlight().isEmpty()) {
-                postRounding(EntryKind.ROUNDING_KEPT, Math.max(0, -fee), Math.max(0, -tax));
-                postRounding(EntryKind.ROUNDING_RETURNED, Math.max(0, fee), Math.max(0, tax));
-                balance.evenedFee += fee;
-                balance.evenedTax += tax;
-            }
-        }
-
-        private void postRounding(EntryKind kind, long fee, long tax) {
-            postIfAny(kind, new Split(fee + tax, fee, tax));
-        }
-
-        private void postIfAny(EntryKind kind, Split split) {
-            if (split.amount() > 0) {
-                post(kind, split, Funding.NONE, "");
-            }
-        }
-
-        void makeRoom(long card, Funding funding) {
-            shareWithSeller(card, funding);
-            refundable.save(checkout.key(), sold.seller(), balance);
-        }
-
-        /**
-         * A seller bears a chargeback whole, unless finance has moved it. A sale that was never paid for gives its fee, tax and
-         * funding back too, and leaves nothing for a chargeback to take.
-         *
-         * @param sparedCard with {@code spared}, what is to stay refundable
-         */
-        private void shareWithSeller(long sparedCard, Funding spared) {
-            long card = balance.cardUnrefunded(sold);
-            card = sparedCard == 0 ? card : Math.max(0, card - sparedCard);
-            Funding funding =
-                    balance.captureFailed ? sold.funding().beyond(balance.fundingRefunded.plus(spared)) : Funding.NONE;
-            long moreCard = (balance.captureFailed ? card : 0) - balance.cardUnsold();
-            long bySeller = balance.captureFailed ? 0 : Math.min(balance.disputed(), card);
-            Split movedBefore = balance.reallocations.posted();
-            balance.reallocations = balance.reallocations.postedUpTo(Math.max(0, bySeller));
-            postIfAny(EntryKind.REALLOCATION_REVERSED, movedBefore.beyond(balance.reallocations.posted()));
-            unsell(Math.max(0, moreCard), funding.beyond(balance.fundingUnsold));
-            resell(Math.max(0, -moreCard), balance.fundingUnsold.beyond(funding));
-            chargeBack(bySeller - balance.bySeller);
-            postIfAny(
-                    EntryKind.CHARGEBACK_REALLOCATED,
-                    balance.reallocations.posted().beyond(movedBefore));
-        }
-
-        /** The rule of release 0.3, which left with the seller what they bore before the capture failed. */
-        private void chargeSeller(long more) {
-            if (balance.captureFailed && more > 0) {
-                unsell(more, Funding.NONE);
-            } else {
-                chargeBack(more);
-            }
-        }
-
-        private void unsell(long card, Funding funding) {
-            if (card + funding.total() > 0) {
-                Split share = balance.nextSplit(sold.split(), card + funding.total());
-                balance.refunded = balance.refunded.plus(share);
-                balance.unsold += share.amount();
-                balance.fundingUnsold = balance.fundingUnsold.plus(funding);
-                post(EntryKind.CAPTURE_FAILED, share, funding, balance.operation);
-            }
-        }
-
-        private void resell(long card, Funding funding) {
-            if (card + funding.total() > 0) {
-                Split share = balance.refunded.share(card + funding.total());
-                balance.refunded = balance.refunded.minus(share);
-                balance.unsold -= share.amount();
-                balance.fundingUnsold = balance.fundingUnsold.beyond(funding);
-                post(EntryKind.REFUND_RETURNED, share, funding, balance.operation);
-            }
-        }
-
-        private void chargeBack(long more) {
-            balance.bySeller += more;
-            untold -= more;
-            post(more, EntryKind.CHARGEBACK, EntryKind.CHARGEBACK_REVERSED);
-        }
-
-        /** Returns how much of the rest the refunds in flight cover. While there is a rest, none of them should leave. */
-        private long holdForRefunds(long rest) {
-            if (rest == 0 && balance.held == 0) {
-                return 0;
-            }
-            List<Refund> inFlight = refundsInFlight();
-            if (context.level().atLeast(FeatureLevel.V0_4)) {
-                for (Refund refund : inFlight) {
-                    refund.step().withhold(rest > 0 ? refund.shares().card() : 0);
-                    if (rest > 0) {
-                        refund.forEachOpenCall(call -> context.effects().outdated(call.ref()));
-                    }
-                }
-            }
-            return Math.min(
-                    rest,
-                    inFlight.stream()
-                            .mapToLong(refund -> refund.shares().card())
-                            .sum());
-        }
-
-        private List<Refund> refundsInFlight() {
-            return shard.openRefunds().stream()
-                    .filter(refund -> refund.step().isOpen()
-                            && refund.seller().equals(sold.seller())
-                            && Saga.ownerOf(refund.key()).equals(checkout.key()))
-                    .toList();
-        }
-
-        void reclaim(Stream<Integer> breakNumbers, Renewed renewed) {
-            List<Integer> numbers =
-                    breakNumbers.filter(number -> number != 0).distinct().toList();
-            List<Integer> own = suspense.get().reclaim(numbers, excessOf(balance.excess), renewed, context.nowMs());
-            balance.breakNumber = own.isEmpty() ? 0 : own.getFirst();
-            balance.furtherBreaks = own.stream().skip(1).toList();
-        }
-
-        private void suspend(long excess) {
-            if (excess != balance.excess) {
-                if (balance.breakNumber != 0 && context.level().atLeast(FeatureLevel.V0_4)) {
-                    // Until its correction, a leg may share its break with another.
-                    reclaim(
-                            Stream.concat(Stream.of(balance.breakNumber), balance.furtherBreaks.stream()),
-                            balance.corrected ? Renewed.ALL : Renewed.NONE);
-                }
-                balance.furtherBreaks.forEach(number -> suspense.get().restate(number, excessOf(0), context.nowMs()));
-                balance.furtherBreaks = List.of();
-                int number = suspense.get().restate(balance.breakNumber, excessOf(excess), context.nowMs());
-                balance.excess = excess;
-                balance.breakNumber = excess == 0 ? 0 : number;
-            }
-        }
-
-        private Excess excessOf(long amount) {
-            Kind kind = amount > 0
-                    ? (balance.captureFailed ? Kind.CAPTURE_FAILURE : Kind.CHARGEBACK)
-                    : (balance.reversalReturned > 0 ? Kind.REFUND_FAILURE : Kind.CHARGEBACK_REVERSAL);
-            Fact cause = new Fact(
-                    kind, checkout.key(), sold.seller(), balance.capture, balance.operation, Math.abs(amount), "");
-            return new Excess(cause, checkout.order().currency(), amount, checkout.gateway());
-        }
-
-        private void post(long change, EntryKind ifMore, EntryKind ifLess) {
-            if (change != 0) {
-                post(change > 0 ? ifMore : ifLess, Split.whole(Math.abs(change)), Funding.NONE, balance.operation);
-            }
-        }
-
-        private void post(EntryKind kind, Split split, Funding funding, String operation) {
-            context.post(
-                    tellDisputed(new Entry(
-                                    kind,
-                                    sold.seller(),
-                                    checkout.order().currency(),
-                                    split,
-                                    checkout.key(),
-                                    "",
-                                    operation)
-                            .shared(funding, 0)
-                            .at(checkout.gateway())),
-                    null);
-        }
     }
 }

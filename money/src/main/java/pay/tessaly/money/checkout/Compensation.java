@@ -4,7 +4,6 @@ import static pay.tessaly.money.checkout.CheckoutSteps.NO_LEG;
 
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.Checkout.Phase;
-import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Step;
 
@@ -23,25 +22,25 @@ final class Compensation {
             steps.open(Kind.VOID, NO_LEG, context);
         }
         boolean looksForCaptures = checkout.capturesInDoubt && checkout.mayCaptureEarly(context.level());
-        for (int leg = 0; leg < checkout.order().legCount(); leg++) {
-            if (steps.capture(leg).isUnused()
+        for (int charge = steps.firstCharge(); charge < steps.endOfCharges(); charge++) {
+            if (steps.capture(charge).isUnused()
                     && steps.voiding().hasSucceeded()
                     && looksForCaptures
-                    && checkout.order().needsCard(leg)) {
-                steps.open(Kind.CAPTURE, leg, checkout.createdAtMs, context);
+                    && steps.needsCard(charge)) {
+                steps.open(Kind.CAPTURE, charge, checkout.createdAtMs, context);
             }
-            Step reversal = steps.reversal(leg);
+            Step reversal = steps.reversal(charge);
             if (reversal.isWaived()
-                    && isReversalDue(checkout, leg)
+                    && isReversalDue(checkout, charge)
                     && context.level().atLeast(FeatureLevel.V0_4)) {
                 reversal.markDoneBefore();
             }
-            if (steps.capture(leg).hasSucceeded() && reversal.isUnused()) {
-                CheckoutEntries.post(checkout, EntryKind.CAPTURE_HELD, leg, steps.capture(leg), context);
+            if (steps.capture(charge).hasSucceeded() && reversal.isUnused()) {
+                CheckoutEntries.postHeld(checkout, charge, context);
                 reversal.waive();
             }
-            if (reversal.isWaived() && isReversalDue(checkout, leg)) {
-                steps.open(Kind.REVERSAL, leg, context);
+            if (reversal.isWaived() && isReversalDue(checkout, charge)) {
+                steps.open(Kind.REVERSAL, charge, context);
             }
         }
         return steps.anyOpen() || checkout.unposted > 0 ? Phase.UNDOING : Phase.COMPENSATED;
@@ -54,7 +53,7 @@ final class Compensation {
                 && (context.level().atLeast(FeatureLevel.V0_4) || checkout.mayCaptureEarly(context.level()));
     }
 
-    static boolean isReversalDue(Checkout checkout, int leg) {
-        return checkout.steps.reversal(leg).withheldNext() < checkout.sold(leg).card();
+    static boolean isReversalDue(Checkout checkout, int charge) {
+        return checkout.steps.reversal(charge).withheldNext() < checkout.soldCard(charge);
     }
 }

@@ -44,7 +44,7 @@ public final class GatewayMoves {
         }
         CheckoutSteps steps = checkout.steps;
         steps.abandoned = steps.abandoned.with(steps.gateway.number() - 1);
-        steps.gateway = asked.to();
+        checkout.moveTo(asked.to(), asked.oneCapture());
         shard.watchedHolds().add(checkout.key());
         steps.open(OperationRef.Kind.AUTHORIZATION, CheckoutSteps.NO_LEG, context);
         context.effects().settled(asked.ref());
@@ -59,8 +59,8 @@ public final class GatewayMoves {
                 && shard.find(found.subject()) instanceof Checkout checkout
                 && shard.restoration().doubts(checkout)) {
             CheckoutSteps steps = checkout.steps;
-            if (steps.authorization().isOpen() && !checkout.awaitsShopper()) {
-                steps.gateway = found.gateway();
+            if (steps.authorization().isOpen()) {
+                checkout.moveTo(checkout.awaitsShopper() ? steps.gateway : found.gateway(), found.oneCapture());
             }
             steps.abandoned = steps.abandoned.with(found.abandoned());
             checkout.hasReleasedForm = false;

@@ -52,7 +52,7 @@ public final class HeldEvents {
     private static boolean hasEnded(Saga saga, String seller) {
         if (saga instanceof Checkout checkout) {
             int leg = checkout.order().legOf(seller);
-            return leg == CheckoutSteps.NO_LEG || checkout.hasEnded(leg);
+            return (leg == CheckoutSteps.NO_LEG && !checkout.steps.oneCapture) || checkout.hasEnded(leg);
         }
         return saga.isFinal();
     }

@@ -24,6 +24,7 @@ public final class LegBalance implements Encodable {
     private static final int FEE_BESIDE_REFUNDS = 6;
     private static final int TAX_BESIDE_REFUNDS = 7;
     private static final int OPEN_DISPUTES = 8;
+    private static final int DISPUTE_SHARES = 9;
 
     /** What the check of an upgrade from release 0.2 reads of a record. */
     public record Totals(
@@ -101,6 +102,9 @@ public final class LegBalance implements Encodable {
 
     Reallocations reallocations = Reallocations.NONE;
     OpenDisputes openDisputes = OpenDisputes.NONE;
+
+    /** Of a capture that several legs share. Each of those legs lists the same disputes, the oldest first. */
+    List<SharedCapture.Share> disputeShares = List.of();
 
     private LegPast past = LegPast.NONE;
 
@@ -264,6 +268,24 @@ public final class LegBalance implements Encodable {
         }
     }
 
+    /** Its share of a dispute that is neither allocated nor won in any part has changed. */
+    void replaceDispute(long before, long now, FeatureLevel level) {
+        openDisputes = openDisputes.without(before);
+        chargedBack -= before;
+        dispute(now, level);
+    }
+
+    /** Forgets the facts of another capture with the same reference. Their break stays, for an operator. */
+    void beOf(String ownCapture) {
+        if (!capture.isEmpty() && !capture.equals(ownCapture)) {
+            chargedBack = 0;
+            excess = 0;
+            breakNumber = 0;
+            disputeShares = List.of();
+        }
+        capture = ownCapture;
+    }
+
     /** Returns how much of it was of allocated disputes. */
     long win(long amount, FeatureLevel level) {
         long allocatedBefore = reallocations.unwon();
@@ -298,6 +320,7 @@ public final class LegBalance implements Encodable {
                 || allocatedRefunds > 0
                 || !reallocations.isEmpty()
                 || !openDisputes.all().isEmpty()
+                || !disputeShares.isEmpty()
                 || past.restores() > 0;
         if (!capture.isEmpty() || mayBeUneven || hasFields) {
             out.text(capture)
@@ -319,6 +342,9 @@ public final class LegBalance implements Encodable {
                     .number(FEE_BESIDE_REFUNDS, feeBesideRefunds)
                     .number(TAX_BESIDE_REFUNDS, taxBesideRefunds)
                     .nested(OPEN_DISPUTES, openDisputes.all().isEmpty() ? null : openDisputes)
+                    .nested(
+                            DISPUTE_SHARES,
+                            disputeShares.isEmpty() ? null : to -> to.list(disputeShares, SharedCapture.Share::write))
                     .end();
         }
     }
@@ -345,7 +371,9 @@ public final class LegBalance implements Encodable {
             balance.mayBeUneven = in.flag();
             balance.evenedFee = in.number();
             balance.evenedTax = in.number();
-            TaggedFields fields = TaggedFields.readIfAny(in, OPEN_DISPUTES);
+            TaggedFields fields = TaggedFields.readIfAny(in, DISPUTE_SHARES);
+            balance.disputeShares = requireNonNullElse(
+                    fields.nested(DISPUTE_SHARES, list -> list.list(SharedCapture.Share::read)), List.of());
             balance.openDisputes =
                     requireNonNullElse(fields.nested(OPEN_DISPUTES, OpenDisputes::read), OpenDisputes.NONE);
             balance.feeBesideRefunds = fields.number(FEE_BESIDE_REFUNDS);

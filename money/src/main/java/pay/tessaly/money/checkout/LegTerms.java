@@ -77,6 +77,11 @@ public record LegTerms(long amount, long fee, long tax, String id, long request)
         return parts.matches() && parts.group(4) != null ? Long.parseLong(parts.group(4)) : 0;
     }
 
+    /** Whether a capture with this label was asked for leg by leg. */
+    public static boolean isLabelOf(Order order, String label) {
+        return ofLabel(label) != null || LegDecisions.isLabelOf(order, label);
+    }
+
     /** Null for the label of any other capture. */
     public static @Nullable LegTerms ofLabel(String label) {
         Matcher parts = LABEL.matcher(label);

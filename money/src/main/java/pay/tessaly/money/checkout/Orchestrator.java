@@ -23,7 +23,6 @@ import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.OperationRef;
-import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Ownership;
 import pay.tessaly.money.saga.ParkedSagas;
@@ -95,8 +94,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
     private Reply apply(CheckoutCommand command, Context context) {
         long nowMs = context.nowMs();
         return switch (command) {
-            case CheckoutCommand.Submit(String id, Order order, Origin origin, boolean provedNew) ->
-                submit(id, order, origin, provedNew ? null : checkouts.find(id), false, context);
+            case CheckoutCommand.Submit asked -> submit(asked, false, context);
             case CheckoutCommand.KeySpoiled(OperationRef ref, long leftMs) -> spoiledKeys.add(ref, leftMs, nowMs);
             case CheckoutCommand.Settle(Outcome outcome) -> settle(outcome, context);
             case CheckoutCommand.Posted(int ledgerShard, long upTo) -> {
@@ -152,11 +150,12 @@ public final class Orchestrator implements SagaStateMachine, Part {
         return new Context(nowMs, outbox, effects, clawbacks, level, restoration.count());
     }
 
-    Reply submit(String id, Order order, Origin origin, @Nullable Checkout known, boolean resent, Context context) {
+    Reply submit(CheckoutCommand.Submit asked, boolean resent, Context context) {
+        Checkout known = asked.provedNew() ? null : checkouts.find(asked.id());
         if (known != null) {
-            return known.order().meansSameAs(order) ? known : Verdict.ID_REUSED;
+            return known.order().meansSameAs(asked.order()) ? known : Verdict.ID_REUSED;
         }
-        Checkout checkout = Checkout.start(id, order, origin, context);
+        Checkout checkout = Checkout.start(asked.id(), asked.order(), asked.origin(), asked.oneCapture(), context);
         checkout.restores = restoration.count();
         checkout.resent = resent;
         checkouts.add(checkout, context.effects());
@@ -226,15 +225,15 @@ public final class Orchestrator implements SagaStateMachine, Part {
         boolean mayMeetDecline = kind == OperationRef.Kind.REVERSAL
                 || (kind == OperationRef.Kind.CAPTURE
                         && (checkout.heardDecline || outcome.result() == Outcome.Result.DECLINED));
-        int leg = mayMeetDecline ? checkout.order().legOf(outcome.ref().part()) : CheckoutSteps.NO_LEG;
-        if (leg == CheckoutSteps.NO_LEG || !level.atLeast(FeatureLevel.V0_4)) {
+        int charge = checkout.steps.chargeOf(outcome.ref().part());
+        if (!mayMeetDecline || !checkout.steps.isCharge(charge) || !level.atLeast(FeatureLevel.V0_4)) {
             return outcome;
         }
         return declines.judge(
                 outcome,
-                requireNonNull(checkout.steps().find(kind, leg)),
+                requireNonNull(checkout.steps().find(kind, charge)),
                 checkout.order().currency(),
-                checkout.soldCard(leg),
+                checkout.soldCard(charge),
                 nowMs);
     }
 

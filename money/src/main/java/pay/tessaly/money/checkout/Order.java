@@ -3,11 +3,13 @@ package pay.tessaly.money.checkout;
 import static java.util.Objects.requireNonNullElse;
 
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -481,6 +483,14 @@ public final class Order implements Encodable {
 
     public int legCount() {
         return legCount;
+    }
+
+    /** The legs' positions, in the order of their names. Unlike a position, a leg's rank is the same in an order that is sent again. */
+    List<Integer> legsByName() {
+        return IntStream.range(0, legCount)
+                .boxed()
+                .sorted(Comparator.comparing(leg -> legs().get(leg).seller()))
+                .toList();
     }
 
     public long grossTotal() {

@@ -99,6 +99,7 @@ public record PaymentAttempts(List<Declined> declined, Tender latest) implements
             return Verdict.ATTEMPT_NOT_DUE;
         }
         replace(checkout, asked.tender(), asked.gateway(), context);
+        checkout.moveTo(asked.gateway(), asked.oneCapture());
         checkout.steps.open(OperationRef.Kind.AUTHORIZATION, CheckoutSteps.NO_LEG, context);
         checkout.advance(context);
         return Verdict.OK;

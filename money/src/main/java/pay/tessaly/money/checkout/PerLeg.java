@@ -37,6 +37,8 @@ import pay.tessaly.money.saga.Verdict;
  *       it moves money at most once.
  *   <li>A capture is never given up or reversed, since its goods have left. So its sale is posted as soon as it succeeds.
  *   <li>The void waits until no capture is open, also when the hold expires. It would bar one that is still on its way.
+ *   <li>Where the order has {@linkplain CheckoutSteps#hasOneCapture one capture}, that opens once no leg is waiting, which fixes its
+ *       amount. All legs that were asked for are then sold or declined together, and the capture itself frees the rest of the hold.
  * </ul>
  */
 public final class PerLeg implements Encodable {
@@ -201,8 +203,10 @@ public final class PerLeg implements Encodable {
 
     /** Only while the funds aren't known to be held, when no capture is open. */
     void declineUnopened(Checkout checkout, Context context) {
+        CheckoutSteps steps = checkout.steps();
+        boolean wereDue = !awaitsOtherLegs(steps);
         for (int leg = 0; leg < legs.size(); leg++) {
-            if (state(leg) == State.CAPTURING && checkout.order().needsCard(leg)) {
+            if (wereDue && state(leg) == State.CAPTURING && steps.needsCard(steps.chargeOfLeg(leg))) {
                 end(leg, State.DECLINED, context);
             }
         }
@@ -213,14 +217,16 @@ public final class PerLeg implements Encodable {
     /** The checkout's transitions while its funds are held. */
     Phase advance(Checkout checkout, Context context) {
         CheckoutSteps steps = checkout.steps();
+        boolean mayCapture = !awaitsOtherLegs(steps);
         for (int leg = 0; leg < legs.size(); leg++) {
-            if (state(leg) == State.CAPTURING) {
-                Step capture = steps.capture(leg);
-                if (steps.isPaid(leg)) {
+            if (mayCapture && state(leg) == State.CAPTURING) {
+                int charge = steps.chargeOfLeg(leg);
+                Step capture = steps.capture(charge);
+                if (capture.hasSucceeded() || !steps.needsCard(charge)) {
                     CheckoutEntries.postSale(checkout, leg, context);
                     legs.get(leg).state = State.POSTING;
                 } else if (capture.isUnused()) {
-                    steps.open(Kind.CAPTURE, leg, context);
+                    steps.open(Kind.CAPTURE, charge, context);
                 } else if (capture.isDeclined()) {
                     end(leg, State.DECLINED, context);
                 }
@@ -230,10 +236,16 @@ public final class PerLeg implements Encodable {
         if (checkout.phase() != Phase.HELD || legs.stream().anyMatch(leg -> leg.state.isUndecided())) {
             return checkout.phase();
         }
-        if (steps.uncaptured() > 0 && steps.voiding().isUnused()) {
+        boolean isFreed = steps.oneCapture && steps.capture(NO_LEG).hasSucceeded();
+        if (steps.uncaptured() > 0 && !isFreed && steps.voiding().isUnused()) {
             steps.open(Kind.VOID, NO_LEG, context);
         }
         return Phase.RELEASING;
+    }
+
+    /** Whether the legs that are asked for can't be captured yet, because the order has one capture. */
+    public boolean awaitsOtherLegs(CheckoutSteps steps) {
+        return steps.oneCapture && count(State.WAITING) > 0;
     }
 
     private void giveUpIfAllDropped(Checkout checkout, Context context) {

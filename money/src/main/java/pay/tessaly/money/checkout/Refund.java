@@ -150,7 +150,14 @@ public final class Refund extends OneStepSaga {
         }
         refund.shares = shares;
         if (lost != null || hasNewTerms) {
-            refund.terms = (lost != null ? lost : new RefundTerms(shares, fullRefundParts, createdAtMs, note.keyName()))
+            refund.terms = (lost != null
+                            ? lost
+                            : new RefundTerms(
+                                    shares,
+                                    fullRefundParts,
+                                    placeOf(checkout, leg, refundable),
+                                    createdAtMs,
+                                    note.keyName()))
                     .text(sold.funding());
         }
         if (context.keepsPast() && shares.card() > 0) {
@@ -158,6 +165,14 @@ public final class Refund extends OneStepSaga {
         }
         refund.reserve(context);
         return refund;
+    }
+
+    private static RefundTerms.@Nullable Place placeOf(Checkout checkout, int leg, Refundable refundable) {
+        if (!checkout.steps().hasOneCapture()) {
+            return null;
+        }
+        LegBalance balance = refundable.find(checkout.key(), checkout.sold(leg).seller());
+        return new RefundTerms.Place(checkout.order().legsByName().indexOf(leg), balance.disputeShares.size());
     }
 
     private void reserve(Context context) {

@@ -12,18 +12,24 @@ import pay.tessaly.money.journal.Split;
  * shares depend on the order in which the leg's refunds were asked for.
  *
  * <pre>
- * fee:tax [/platform share/usual fee/usual tax] [+share, for each of the leg's sources by name] [*parts [-those without a call]] [=their total] :created:key
+ * fee:tax [/platform share/usual fee/usual tax] [+share, for each of the leg's sources by name] [*parts [-those without a call]] [=their total] [@leg~disputes] :created:key
  * </pre>
  *
  * @param fullRefundParts for a part of a full refund, all its parts. Otherwise none
+ * @param place null unless the order has one capture
  */
-public record RefundTerms(RefundShares shares, Parts fullRefundParts, long createdAtMs, String keyName) {
+public record RefundTerms(
+        RefundShares shares,
+        Parts fullRefundParts,
+        @Nullable Place place,
+        long createdAtMs,
+        String keyName) {
     private static final Pattern TEXT = Pattern.compile("(?<fee>\\d{1,18}):(?<tax>\\d{1,18})"
             + "(?:/(?<platform>\\d{1,12})/(?<usualFee>\\d{1,12})/(?<usualTax>\\d{1,12}))?"
             + "(?<sources>(?:\\+\\d{1,12}){0," + Funding.MAX_SOURCES + "})"
             + "(?:\\*(?<parts>\\d{1,18})(?:-(?<withoutCall>\\d{1,18}))?)?"
             + "(?:=(?<total>\\d{1,15}))?"
-            + ":(?<created>\\d{1,15}):(?<key>[!-~]{0,200})");
+            + "(?:@(?<leg>\\d{1,2})~(?<disputes>\\d{1,3}))?" + ":(?<created>\\d{1,15}):(?<key>[!-~]{0,200})");
 
     /**
      * The first two have a bit for each leg, by the sellers' names, if the full refund covers several.
@@ -42,6 +48,22 @@ public record RefundTerms(RefundShares shares, Parts fullRefundParts, long creat
         boolean hasCall(long bit) {
             return (begun & ~withoutCall & bit) != 0;
         }
+    }
+
+    /**
+     * What a capture that all legs share doesn't tell of its refund.
+     *
+     * @param leg its rank among the order's names
+     * @param disputes how many the capture had when the refund was asked for. Later ones were divided without the refund's amount
+     */
+    record Place(int leg, int disputes) {}
+
+    /** Null if the terms have none. */
+    static @Nullable Place placeIn(String text) {
+        Matcher parts = TEXT.matcher(text);
+        return parts.matches() && parts.group("leg") != null
+                ? new Place((int) number(parts, "leg"), (int) number(parts, "disputes"))
+                : null;
     }
 
     /** @param ofLeg the sources that the leg was sold with */
@@ -68,6 +90,9 @@ public record RefundTerms(RefundShares shares, Parts fullRefundParts, long creat
         }
         if (fullRefundParts.total != 0) {
             text.append('=').append(fullRefundParts.total);
+        }
+        if (place != null) {
+            text.append('@').append(place.leg).append('~').append(place.disputes);
         }
         return text.append(':').append(createdAtMs).append(':').append(keyName).toString();
     }
@@ -96,7 +121,7 @@ public record RefundTerms(RefundShares shares, Parts fullRefundParts, long creat
         Split usual = parts.group("platform") == null ? null : new Split(amount, usualFee, usualTax);
         var shares = new RefundShares(new Split(amount, fee, tax), funding, platformShare, usual);
         var named = new Parts(number(parts, "parts"), number(parts, "withoutCall"), number(parts, "total"));
-        return new RefundTerms(shares, named, number(parts, "created"), parts.group("key"));
+        return new RefundTerms(shares, named, placeIn(text), number(parts, "created"), parts.group("key"));
     }
 
     private static long[] sourcesIn(Matcher parts) {

@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.Checkout.Phase;
 import pay.tessaly.money.checkout.Checkout.Reason;
-import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Outcome;
@@ -70,19 +69,22 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
         PerLeg asked = checkout.perLeg();
         return asked == null
                 ? !checkout.awaitsCaptureRequest()
-                : legs().anyMatch(leg -> asked.state(leg) == PerLeg.State.CAPTURING);
+                : !asked.awaitsOtherLegs(steps()) && legs().anyMatch(leg -> asked.state(leg) == PerLeg.State.CAPTURING);
     }
 
     private boolean hasLegsThatEndAlone(@Nullable Trace voiding) {
-        boolean isShown = traces.stream().anyMatch(each -> LegTerms.ofLabel(each.reason()) != null)
+        boolean isShown = traces.stream().anyMatch(each -> LegTerms.isLabelOf(checkout.order(), each.reason()))
                 || (voiding != null && voiding.reason().startsWith(PerLeg.LEGS));
         return checkout.perLeg() != null || (isShown && checkout.awaitsCaptureRequest());
     }
 
-    /** A leg that needs no card is sold as soon as the funds are held. So a void that says that nothing was sold came before that. */
+    /** A leg that needs no card is sold as soon as the funds are held. So a void that says that nothing was sold came before that, unless it shows that the leg failed with the order's one capture. */
     private boolean wasUndoneUnheld(@Nullable Trace voiding) {
         PerLeg known = checkout.perLeg();
+        boolean failedTogether =
+                steps().oneCapture && voiding != null && voiding.reason().startsWith(PerLeg.LEGS);
         return known != null
+                && !failedTogether
                 && soldNothing(voiding)
                 && legs().anyMatch(leg -> known.state(leg) == PerLeg.State.CAPTURING
                         && !checkout.order().needsCard(leg));
@@ -99,7 +101,7 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
                 .orElse(null);
         if (checkout.order().manualCapture()
                 && !checkout.captureAsked
-                && legs().anyMatch(leg -> find(Kind.CAPTURE, leg) != null)) {
+                && charges().anyMatch(charge -> find(Kind.CAPTURE, charge) != null)) {
             // The lost cluster's clock for this capture began earlier, so this never gives up sooner than it would
             // have.
             checkout.captureAsked = true;
@@ -107,23 +109,23 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
         }
         if (sign != null || checkout.phase() == Phase.UNDOING) {
             undo(sign == null ? checkout.reason() : reasonOf(sign));
-        } else if (!checkout.awaitsCaptureRequest() && !legs().allMatch(this::isCapturedOrPending)) {
-            undo(legs().anyMatch(this::isDeclined) ? Reason.CAPTURE_DECLINED : Reason.TIMED_OUT);
+        } else if (!checkout.awaitsCaptureRequest() && !charges().allMatch(this::isCapturedOrPending)) {
+            undo(charges().anyMatch(this::isDeclined) ? Reason.CAPTURE_DECLINED : Reason.TIMED_OUT);
         } else {
             settleHold();
             if (checkout.phase() == Phase.HELD && checkout.captureAsked) {
                 checkout.advance(context);
             }
-            legs().forEach(leg -> settle(Kind.CAPTURE, leg));
+            charges().forEach(charge -> settle(Kind.CAPTURE, charge));
         }
     }
 
-    private boolean isCapturedOrPending(int leg) {
-        return steps().isPaid(leg) || (find(Kind.CAPTURE, leg) != null && !isDeclined(leg));
+    private boolean isCapturedOrPending(int charge) {
+        return steps().isPaid(charge) || (find(Kind.CAPTURE, charge) != null && !isDeclined(charge));
     }
 
-    private boolean isDeclined(int leg) {
-        Trace capture = find(Kind.CAPTURE, leg);
+    private boolean isDeclined(int charge) {
+        Trace capture = find(Kind.CAPTURE, charge);
         return capture != null && capture.status() == Trace.Status.DECLINED;
     }
 
@@ -131,12 +133,14 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
      * Nor does it show whether a leg that needs no card was sold, so that one waits for its call to be sent again. */
     private void endLegs(@Nullable Trace voiding) {
         settleHold();
-        legs().forEach(leg -> {
-            Trace capture = find(Kind.CAPTURE, leg);
+        charges().forEach(charge -> {
+            Trace capture = find(Kind.CAPTURE, charge);
             LegTerms terms = capture == null ? null : LegTerms.ofLabel(capture.reason());
-            if (capture != null && terms != null) {
+            if (capture != null && charge == NO_LEG && LegDecisions.isLabelOf(checkout.order(), capture.reason())) {
+                LegDecisions.repeat(capture.reason(), checkout, context);
+            } else if (capture != null && terms != null) {
                 long emptied = LegTerms.emptiedBefore(capture.reason());
-                PerLeg.capture(checkout, sellerOf(leg), terms, emptied, context);
+                PerLeg.capture(checkout, steps().partOf(charge), terms, emptied, context);
             }
         });
         if (voiding != null && hadExpired(voiding)) {
@@ -151,15 +155,15 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
             }
         }
 
-        legs().forEach(leg -> {
-            Trace capture = find(Kind.CAPTURE, leg);
+        charges().forEach(charge -> {
+            Trace capture = find(Kind.CAPTURE, charge);
             if (capture == null) {
-                settleUnmade(Kind.CAPTURE, leg, Outcome.Result.DECLINED);
+                settleUnmade(Kind.CAPTURE, charge, Outcome.Result.DECLINED);
             } else if (soldNothing(voiding)) {
                 // It may have a row, if its failure overtook its success.
-                StepOutcomes.settle(checkout, capture.asDeclined().outcome(attemptOf(Kind.CAPTURE, leg)), context);
+                StepOutcomes.settle(checkout, capture.asDeclined().outcome(attemptOf(Kind.CAPTURE, charge)), context);
             } else {
-                settle(Kind.CAPTURE, leg);
+                settle(Kind.CAPTURE, charge);
             }
         });
         if (voiding != null && checkout.phase() == Phase.UNDOING) {
@@ -200,13 +204,13 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
         if (isVoided && steps().voiding().isUnused()) {
             steps().voiding().open(checkout.createdAtMs);
         }
-        legs().forEach(this::undoCapture);
+        charges().forEach(this::undoCapture);
         checkout.advance(context);
     }
 
-    private void undoCapture(int leg) {
-        Step capture = steps().capture(leg);
-        Trace shown = find(Kind.CAPTURE, leg);
+    private void undoCapture(int charge) {
+        Step capture = steps().capture(charge);
+        Trace shown = find(Kind.CAPTURE, charge);
         if (shown == null) {
             if (capture.isOpen()) {
                 capture.waive();
@@ -219,14 +223,14 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
                 capture.settle(shown.outcome(capture.attempt()), context.nowMs());
             }
         }
-        Step reversal = steps().reversal(leg);
+        Step reversal = steps().reversal(charge);
         if (reversal.isReduced()) {
-            context.clawbacks().review(checkout, leg, false, context);
+            context.clawbacks().reviewCharge(checkout, charge, context);
         }
-        Trace first = find(Kind.REVERSAL, leg);
+        Trace first = find(Kind.REVERSAL, charge);
         if (first != null && capture.hasSucceeded() && reversal.isUnused()) {
-            CheckoutEntries.post(checkout, EntryKind.CAPTURE_HELD, leg, capture, context);
-            reopen(leg, first);
+            CheckoutEntries.postHeld(checkout, charge, context);
+            reopen(charge, first);
         }
     }
 
@@ -236,12 +240,12 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
      * @param stands whether it was made and hasn't failed since, which makes every later attempt needless
      */
     void reverse(Trace attempt, boolean stands) {
-        int leg = checkout.order().legOf(attempt.ref().part());
-        Step reversal = steps().reversal(leg);
+        int charge = steps().chargeOf(attempt.ref().part());
+        Step reversal = steps().reversal(charge);
         int nextAttempt = reversal.attempt() + (reversal.isOpen() ? 0 : 1);
         boolean isPast = nextAttempt > attempt.ref().attempt() && !stands;
         if (checkout.phase() == Phase.UNDOING && !reversal.isUnused() && !reversal.hasSucceeded() && !isPast) {
-            reopen(leg, attempt);
+            reopen(charge, attempt);
             if (attempt.status() != Trace.Status.PENDING) {
                 StepOutcomes.settle(checkout, attempt.outcome(reversal.attempt()), context);
             }
@@ -249,9 +253,9 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
     }
 
     /** A chargeback may have lowered the attempt's amount. */
-    private void reopen(int leg, Trace attempt) {
-        Step reversal = steps().reversal(leg);
-        long withheld = checkout.sold(leg).card() - attempt.amount();
+    private void reopen(int charge, Trace attempt) {
+        Step reversal = steps().reversal(charge);
+        long withheld = checkout.soldCard(charge) - attempt.amount();
         long withheldNext = reversal.withheldNext();
         reversal.withhold(withheld);
         while (!reversal.isOpen() || reversal.attempt() < attempt.ref().attempt() || reversal.withheld() != withheld) {
@@ -267,12 +271,12 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
      */
     void end() {
         boolean isUnvoided = find(Kind.VOID, NO_LEG) == null;
-        legs().forEach(leg -> {
-            Step reversal = steps().reversal(leg);
+        charges().forEach(charge -> {
+            Step reversal = steps().reversal(charge);
             boolean isPending = traces.stream()
-                    .anyMatch(each -> isOf(each, Kind.REVERSAL, leg) && each.status() == Trace.Status.PENDING);
+                    .anyMatch(each -> isOf(each, Kind.REVERSAL, charge) && each.status() == Trace.Status.PENDING);
             if (!isPending && (reversal.isOutdated() || (isUnvoided && !hasReversals()))) {
-                settleUnmade(Kind.REVERSAL, leg, Outcome.Result.KEY_DEAD);
+                settleUnmade(Kind.REVERSAL, charge, Outcome.Result.KEY_DEAD);
             }
         });
         settle(Kind.VOID, NO_LEG);
@@ -286,23 +290,24 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
         return traces.stream().anyMatch(each -> each.ref().kind() == Kind.REVERSAL);
     }
 
-    private void settle(Kind kind, int leg) {
-        Trace shown = find(kind, leg);
+    private void settle(Kind kind, int charge) {
+        Trace shown = find(kind, charge);
         if (shown != null && shown.status() != Trace.Status.PENDING) {
-            StepOutcomes.settle(checkout, shown.outcome(attemptOf(kind, leg)), context);
+            StepOutcomes.settle(checkout, shown.outcome(attemptOf(kind, charge)), context);
         }
     }
 
-    private void settleUnmade(Kind kind, int leg, Outcome.Result result) {
-        StepOutcomes.settle(checkout, unmade(kind, leg, result), context);
+    private void settleUnmade(Kind kind, int charge, Outcome.Result result) {
+        StepOutcomes.settle(checkout, unmade(kind, charge, result), context);
     }
 
-    private Outcome unmade(Kind kind, int leg, Outcome.Result result) {
-        return new Outcome(new OperationRef(kind, checkout.key(), sellerOf(leg), attemptOf(kind, leg)), result, "");
+    private Outcome unmade(Kind kind, int charge, Outcome.Result result) {
+        return new Outcome(
+                new OperationRef(kind, checkout.key(), steps().partOf(charge), attemptOf(kind, charge)), result, "");
     }
 
-    private int attemptOf(Kind kind, int leg) {
-        Step step = steps().find(kind, leg);
+    private int attemptOf(Kind kind, int charge) {
+        Step step = steps().find(kind, charge);
         return step == null ? 0 : step.attempt();
     }
 
@@ -318,16 +323,19 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
         return undoing.reason().substring(undoing.reason().startsWith(PerLeg.LEGS) ? PerLeg.LEGS.length() : 0);
     }
 
-    private @Nullable Trace find(Kind kind, int leg) {
-        return traces.stream().filter(each -> isOf(each, kind, leg)).findFirst().orElse(null);
+    private @Nullable Trace find(Kind kind, int charge) {
+        return traces.stream()
+                .filter(each -> isOf(each, kind, charge))
+                .findFirst()
+                .orElse(null);
     }
 
-    private boolean isOf(Trace trace, Kind kind, int leg) {
-        return trace.ref().kind() == kind && trace.ref().part().equals(sellerOf(leg));
+    private boolean isOf(Trace trace, Kind kind, int charge) {
+        return trace.ref().kind() == kind && trace.ref().part().equals(steps().partOf(charge));
     }
 
-    private String sellerOf(int leg) {
-        return leg == NO_LEG ? "" : checkout.order().legs().get(leg).seller();
+    private IntStream charges() {
+        return steps().charges();
     }
 
     private IntStream legs() {

@@ -130,7 +130,7 @@ public final class Restoration implements Encodable {
                 yield Verdict.OK;
             }
             case RestorationCommand.Resubmit(String id, Order order, Origin origin) ->
-                shard.submit(id, order, origin, shard.checkouts().find(id), true, context);
+                shard.submit(new CheckoutCommand.Submit(id, order, origin, false), true, context);
             case RestorationCommand.Relocate found -> GatewayMoves.relocate(found, shard, context);
             case RestorationCommand.AdoptAttempt found -> PaymentAttempts.adopt(found, shard, context);
             case RestorationCommand.Reallocate(ChargebackAllocation asked, long disputed) ->
@@ -277,6 +277,10 @@ public final class Restoration implements Encodable {
             return shard.refunding().ask(named, new Refund.Lost.Shown(shown.terms()), false, context);
         }
         Split replacements = setAside(checkout, leg, lack);
+        RefundTerms.Place place = RefundTerms.placeIn(shown.terms());
+        if (place != null && shown.status() != Trace.Status.DECLINED) {
+            shard.clawbacks().divideWithout(checkout, leg, card, place.disputes(), context);
+        }
         // A failure has taken the leg's whole fee and tax, and a share of those might not cover the refund's own.
         boolean needsAll = context.level().atLeast(FeatureLevel.V0_6)
                 && shard.refundable().find(checkout.key(), sold.seller()).captureFailed;
@@ -316,6 +320,13 @@ public final class Restoration implements Encodable {
     }
 
     private static int legOf(RestorationCommand.BookRefund shown, Checkout checkout) {
+        if (checkout.steps.oneCapture) {
+            RefundTerms.Place place = RefundTerms.placeIn(shown.terms());
+            int named = place != null && place.leg() < checkout.order().legCount()
+                    ? checkout.order().legsByName().get(place.leg())
+                    : -1;
+            return named >= 0 && checkout.steps.capture(named).operation().equals(shown.capture()) ? named : -1;
+        }
         int leg = checkout.order().legCount() - 1;
         while (leg >= 0 && !checkout.steps.capture(leg).operation().equals(shown.capture())) {
             leg--;

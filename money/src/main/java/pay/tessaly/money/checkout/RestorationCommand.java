@@ -27,14 +27,15 @@ public sealed interface RestorationCommand extends Command {
     }
 
     /**
-     * The gateways' records show a checkout elsewhere than the backup did, or at several.
+     * The gateways' records show a checkout elsewhere than the backup did, at several, or with another plan of steps.
      *
      * @param abandoned the others that may have a hold for it
      */
-    record Relocate(String subject, GatewayNumber gateway, GatewaySet abandoned) implements RestorationCommand {
+    record Relocate(String subject, GatewayNumber gateway, GatewaySet abandoned, boolean oneCapture)
+            implements RestorationCommand {
         @Override
         public FeatureLevel since() {
-            return FeatureLevel.V0_5;
+            return oneCapture ? FeatureLevel.V0_7 : FeatureLevel.V0_5;
         }
     }
 
@@ -184,8 +185,8 @@ public sealed interface RestorationCommand extends Command {
             case Begin(long cluster) -> out.number(0).number(cluster);
             case Resubmit(String id, Order order, Origin origin) ->
                 order.write(origin.writeIfKnown(out.number(1)).text(id));
-            case Relocate(String id, GatewayNumber gateway, GatewaySet abandoned) ->
-                abandoned.write(out.number(9).text(id).number(gateway.number()));
+            case Relocate(String id, GatewayNumber gateway, GatewaySet abandoned, boolean oneCapture) ->
+                abandoned.write(out.number(oneCapture ? 20 : 9).text(id).number(gateway.number()));
             case Reallocate(ChargebackAllocation asked, long disputed) ->
                 asked.write(disputed == 0 ? out.number(4) : out.number(11).number(disputed));
             case AdoptAttempt found -> {
@@ -210,7 +211,7 @@ public sealed interface RestorationCommand extends Command {
                 Origin origin = Origin.readIfKnown(in);
                 yield new Resubmit(in.text(), Order.read(in), origin);
             }
-            case 9 -> new Relocate(in.text(), GatewayNumber.of(in.count()), GatewaySet.read(in));
+            case 9, 20 -> new Relocate(in.text(), GatewayNumber.of(in.count()), GatewaySet.read(in), tag == 20);
             case 4, 11 -> {
                 long disputed = tag == 4 ? 0 : in.number();
                 yield new Reallocate(ChargebackAllocation.read(in), disputed);

@@ -24,7 +24,7 @@ public record SpareOperation(String checkout, String operation) implements Encod
         Step step = ref.kind() == OperationRef.Kind.REFUND
                         && shard.find(Saga.key(ref.owner(), ref.part())) instanceof Refund refund
                 ? refund.step()
-                : checkout.steps().find(ref.kind(), checkout.order().legOf(ref.part()));
+                : checkout.steps().find(ref.kind(), checkout.steps().chargeOf(ref.part()));
         Challenge challenge = checkout.challenge();
         return checkout.steps.declinedAttempts().stream()
                         .anyMatch(each -> each.operation().equals(told.operation()))

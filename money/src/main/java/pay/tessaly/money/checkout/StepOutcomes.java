@@ -1,12 +1,10 @@
 package pay.tessaly.money.checkout;
 
 import static java.util.Objects.requireNonNull;
-import static pay.tessaly.money.checkout.CheckoutSteps.NO_LEG;
 
 import pay.tessaly.base.Text;
 import pay.tessaly.money.checkout.Checkout.Phase;
 import pay.tessaly.money.checkout.Checkout.Reason;
-import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Step;
@@ -17,47 +15,48 @@ final class StepOutcomes {
 
     static boolean settle(Checkout checkout, Outcome outcome, Context context) {
         Kind kind = outcome.ref().kind();
-        int leg = kind == Kind.AUTHORIZATION
-                ? NO_LEG
-                : checkout.order().legOf(outcome.ref().part());
-        Step step = checkout.steps.find(kind, leg);
+        int charge = kind == Kind.AUTHORIZATION
+                ? CheckoutSteps.NO_LEG
+                : checkout.steps.chargeOf(outcome.ref().part());
+        Step step = checkout.steps.find(kind, charge);
         boolean isNews = step != null && step.settle(outcome, context.nowMs());
         if (isNews) {
-            follow(checkout, kind, leg, context);
+            follow(checkout, kind, charge, context);
         }
         return isNews;
     }
 
     /** Like {@link #settle}, for a capture that has succeeded. */
-    static boolean captured(Checkout checkout, Text seller, int attempt, Text operation, Context context) {
-        int leg = checkout.order().legOf(seller);
-        boolean isNews = leg != NO_LEG
+    static boolean captured(Checkout checkout, Text part, int attempt, Text operation, Context context) {
+        int charge = checkout.steps.chargeOf(part);
+        boolean isNews = checkout.steps.isCharge(charge)
                 && checkout.steps
-                        .capture(leg)
+                        .capture(charge)
                         .settle(attempt, Outcome.Result.SUCCEEDED, operation, Text.EMPTY, context.nowMs());
         if (isNews) {
-            follow(checkout, Kind.CAPTURE, leg, context);
+            follow(checkout, Kind.CAPTURE, charge, context);
         }
         return isNews;
     }
 
     /** Acts on the outcome that a step has just taken. */
-    private static void follow(Checkout checkout, Kind kind, int leg, Context context) {
-        Step step = requireNonNull(checkout.steps.find(kind, leg));
+    private static void follow(Checkout checkout, Kind kind, int charge, Context context) {
+        Step step = requireNonNull(checkout.steps.find(kind, charge));
         HiddenUndoing.settled(checkout, kind, step);
         if (kind == Kind.CAPTURE && step.isOpen()) {
-            checkout.steps.skipLostKeys(leg, context);
+            checkout.steps.skipLostKeys(charge, context);
         }
-        if (leg != NO_LEG && checkout.steps.reversal(leg).isReduced()) {
-            context.clawbacks().review(checkout, leg, false, context);
+        if ((kind == Kind.CAPTURE || kind == Kind.REVERSAL)
+                && checkout.steps.reversal(charge).isReduced()) {
+            context.clawbacks().reviewCharge(checkout, charge, context);
         }
-        if ((kind == Kind.REVERSAL && !step.hasSucceeded() && !Compensation.isReversalDue(checkout, leg))
+        if ((kind == Kind.REVERSAL && !step.hasSucceeded() && !Compensation.isReversalDue(checkout, charge))
                 || (kind == Kind.CAPTURE && Compensation.wasNeverMade(checkout, step, context))) {
             step.waive();
         } else if (step.isOpen()) {
-            checkout.steps.ifOpen(kind, leg, context.effects()::opened);
+            checkout.steps.ifOpen(kind, charge, context.effects()::opened);
         } else if (step.isDeclined() && (kind == Kind.VOID || kind == Kind.REVERSAL)) {
-            checkout.steps.open(kind, leg, context);
+            checkout.steps.open(kind, charge, context);
         } else if (step.isDeclined()
                 && (kind == Kind.AUTHORIZATION
                         ? !PaymentAttempts.mayFollowDecline(checkout, context)
@@ -67,7 +66,7 @@ final class StepOutcomes {
                     kind == Kind.AUTHORIZATION ? Reason.AUTHORIZATION_DECLINED : Reason.CAPTURE_DECLINED,
                     context);
         } else if (kind == Kind.REVERSAL) {
-            CheckoutEntries.post(checkout, EntryKind.CAPTURE_REVERSED, leg, step, context);
+            CheckoutEntries.postReversed(checkout, charge, context);
         }
         checkout.advance(context);
     }

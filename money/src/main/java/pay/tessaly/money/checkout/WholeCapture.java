@@ -10,14 +10,15 @@ final class WholeCapture {
     /** The key of a capture that may have left early is as old as the order. */
     static Phase captureLegs(Checkout checkout, Context context) {
         boolean early = checkout.mayCaptureEarly(context.level());
-        for (int leg = 0; leg < checkout.order().legCount(); leg++) {
-            if (!checkout.order().needsCard(leg)) {
+        CheckoutSteps steps = checkout.steps;
+        for (int charge = steps.firstCharge(); charge < steps.endOfCharges(); charge++) {
+            if (!steps.needsCard(charge)) {
                 continue;
             }
             if (early) {
-                checkout.steps.capture(leg).open(checkout.createdAtMs);
+                steps.capture(charge).open(checkout.createdAtMs);
             } else {
-                checkout.steps.open(Kind.CAPTURE, leg, context);
+                steps.open(Kind.CAPTURE, charge, context);
             }
         }
         if (early) {

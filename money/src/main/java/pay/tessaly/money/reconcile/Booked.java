@@ -82,7 +82,9 @@ public record Booked(
             case Stored.CHECKOUT -> forEachIn(Checkout.read(item.key(), item.value()), action);
             case Stored.ENDED_LEG -> {
                 EndedLeg ended = EndedLeg.read(item.key(), item.value());
-                forEachIn(ended.checkout(), ended.leg(), action);
+                if (!ended.checkout().steps().hasOneCapture()) {
+                    forEachIn(ended.checkout(), ended.leg(), action);
+                }
             }
             case Stored.REFUND, Stored.PAYOUT -> {
                 Saga saga = transferIn(item);
@@ -139,21 +141,23 @@ public record Booked(
     /** Lists what the checkout has moved so far, and its own record will list. */
     public static void forEachIn(Checkout checkout, Consumer<Booked> action) {
         PerLeg legs = checkout.perLeg();
-        for (int leg = 0; leg < checkout.order().legCount(); leg++) {
-            // A leg that ended alone has a record of its own.
-            if (legs == null || !legs.state(leg).hasEnded()) {
-                forEachIn(checkout, leg, action);
+        CheckoutSteps steps = checkout.steps();
+        for (int charge = steps.firstCharge(); charge < steps.endOfCharges(); charge++) {
+            // A leg that ended alone has a record of its own, unless it shares its capture.
+            if (legs == null || steps.hasOneCapture() || !legs.state(charge).hasEnded()) {
+                forEachIn(checkout, charge, action);
             }
         }
     }
 
-    private static void forEachIn(Checkout checkout, int leg, Consumer<Booked> action) {
-        Text seller = checkout.order().seller(leg);
+    private static void forEachIn(Checkout checkout, int charge, Consumer<Booked> action) {
+        Text seller =
+                charge == CheckoutSteps.NO_LEG ? Text.EMPTY : checkout.order().seller(charge);
         String currency = Currencies.code(checkout.order().currencyText());
-        long amount = checkout.soldCard(leg);
+        long amount = checkout.soldCard(charge);
         CheckoutSteps steps = checkout.steps();
         offer(
-                steps.capture(leg),
+                steps.capture(charge),
                 Movement.Type.CAPTURE,
                 currency,
                 amount,
@@ -162,7 +166,7 @@ public record Booked(
                 checkout.gateway(),
                 action);
         offer(
-                steps.reversal(leg),
+                steps.reversal(charge),
                 Movement.Type.REFUND,
                 currency,
                 amount,

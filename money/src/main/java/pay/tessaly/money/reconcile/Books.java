@@ -1,9 +1,11 @@
 package pay.tessaly.money.reconcile;
 
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.LegShare;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.saga.Declines;
@@ -35,15 +37,20 @@ public sealed interface Books permits CheckoutBooks, PayoutBooks {
 
     default Funding returnedToSources(OperationRef parent) {
         return this instanceof CheckoutBooks checkouts && level().atLeast(FeatureLevel.V0_6)
-                ? checkouts.shard().refundable().returnedToSources(parent.owner(), sellerOf(parent))
+                ? checkouts.sellersOf(parent).stream()
+                        .map(seller -> checkouts.shard().refundable().returnedToSources(parent.owner(), seller))
+                        .reduce(Funding.NONE, Funding::plus)
                 : Funding.NONE;
     }
 
     /** Whether a callback's fact is left to its row, since only the feed shows what came before it. */
     default boolean needsFeed(Movement fact, OperationRef parent) {
-        return fact.type() == Movement.Type.CHARGEBACK_REVERSAL
-                && this instanceof CheckoutBooks checkouts
-                && checkouts.shard().refundable().mayMistakeWin(parent.owner(), parent.part(), fact.amount());
+        return false;
+    }
+
+    /** What each leg would bear of a late fact that fits now. It is empty unless the fact concerns several. */
+    default List<LegShare> sharesOf(Movement fact, OperationRef parent) {
+        return List.of();
     }
 
     /** Of the operation that it is about. */
@@ -103,7 +110,7 @@ public sealed interface Books permits CheckoutBooks, PayoutBooks {
                 && !checkout.mayCaptureEarly(level());
     }
 
-    /** Whom a late fact that fits concerns. */
+    /** Whom a late fact that fits concerns. It is empty if several legs share the fact. */
     String sellerOf(OperationRef parent);
 
     /** Books a late fact that fits now. Returns the part of its amount that is left for a break to take. */

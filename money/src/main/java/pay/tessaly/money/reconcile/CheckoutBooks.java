@@ -2,11 +2,14 @@ package pay.tessaly.money.reconcile;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.CheckoutSteps;
 import pay.tessaly.money.checkout.Clawbacks;
+import pay.tessaly.money.checkout.LegShare;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.journal.Entry;
@@ -71,14 +74,18 @@ public record CheckoutBooks(Orchestrator shard, Effects effects) implements Book
                 || !checkout.order().currency().equals(fact.currency())) {
             return Fit.NEVER;
         }
-        int leg = checkout.order().legOf(sellerOf(parent));
-        if (leg < 0 || !checkout.order().needsCard(leg) || shard.restoration().doubts(checkout, leg)) {
+        CheckoutSteps steps = checkout.steps();
+        boolean isRefund = parent.kind() == OperationRef.Kind.REFUND;
+        int charge = isRefund ? checkout.order().legOf(sellerOf(parent)) : steps.chargeOf(parent.part());
+        if (!(isRefund ? charge >= 0 : steps.isCharge(charge))
+                || !steps.needsCard(charge)
+                || shard.restoration().doubts(checkout, charge)) {
             return Fit.NEVER;
         }
         Step step = requireNonNull(stepOf(parent));
         long amount = refundOf(parent) instanceof Refund refund
                 ? refund.shares().card()
-                : checkout.sold(leg).card() - step.withheld();
+                : checkout.soldCard(charge) - step.withheld();
         boolean inAnyOrder = level().atLeast(FeatureLevel.V0_4);
         boolean isUnopened = step.isUnused() && !checkout.isFinal();
         if (isUnopened && !(inAnyOrder && !fact.type().isFailure() && checkout.mayCaptureEarly(level()))) {
@@ -90,8 +97,8 @@ public record CheckoutBooks(Orchestrator shard, Effects effects) implements Book
         boolean fits = fact.type().isFailure()
                 ? isOwn && fact.amount() == amount
                 : isOwn || step.isOpen() || isUnopened || (inAnyOrder && isNamed);
-        Step capture = checkout.steps().capture(leg);
-        return fits && shard.clawbacks().admits(clawback(fact, parent, checkout), capture) ? Fit.NOW : Fit.NEVER;
+
+        return fits && shard.clawbacks().admits(checkout, clawback(fact, parent, checkout)) ? Fit.NOW : Fit.NEVER;
     }
 
     @Override
@@ -117,13 +124,16 @@ public record CheckoutBooks(Orchestrator shard, Effects effects) implements Book
         if (!(shard.find(ref.owner()) instanceof Checkout checkout)) {
             return null;
         }
-        int leg = checkout.order().legOf(ref.part());
-        if (leg < 0 || shard.restoration().doubts(checkout, leg)) {
+        int charge = checkout.steps().chargeOf(ref.part());
+        boolean isOfHold = ref.part().isEmpty() && Movement.Type.failureOf(ref.kind()) == null;
+        if (isOfHold
+                || !checkout.steps().isCharge(charge)
+                || shard.restoration().doubts(checkout, charge)) {
             return null;
         }
         return ref.kind() == OperationRef.Kind.REVERSAL
-                ? checkout.steps().reversal(leg)
-                : checkout.steps().capture(leg);
+                ? checkout.steps().reversal(charge)
+                : checkout.steps().capture(charge);
     }
 
     /** Whether the checkout only waits for its shop or shopper, as it may for days, and this step neither has the operation nor is open. */
@@ -140,9 +150,48 @@ public record CheckoutBooks(Orchestrator shard, Effects effects) implements Book
 
     @Override
     public String sellerOf(OperationRef parent) {
-        return parent.kind() != OperationRef.Kind.REFUND
-                ? parent.part()
-                : refundOf(parent) instanceof Refund refund ? refund.seller() : "";
+        if (parent.kind() == OperationRef.Kind.REFUND) {
+            return refundOf(parent) instanceof Refund refund ? refund.seller() : "";
+        }
+        List<String> sellers = sellersOf(parent);
+        return sellers.size() == 1 ? sellers.getFirst() : "";
+    }
+
+    /** Those whose legs an operation moved money for. An order's one capture and its reversal name none. */
+    List<String> sellersOf(OperationRef ref) {
+        if (ref.kind() == OperationRef.Kind.REFUND) {
+            return List.of(sellerOf(ref));
+        }
+        if (ref.part().isEmpty()
+                && shard.find(ref.owner()) instanceof Checkout checkout
+                && checkout.steps().hasOneCapture()) {
+            return checkout.steps()
+                    .legsOf(CheckoutSteps.NO_LEG)
+                    .mapToObj(checkout.steps()::partOf)
+                    .toList();
+        }
+        return List.of(ref.part());
+    }
+
+    @Override
+    public List<LegShare> sharesOf(Movement fact, OperationRef parent) {
+        if (sellersOf(parent).size() < 2) {
+            return List.of();
+        }
+        Checkout checkout = (Checkout) requireNonNull(shard.find(parent.owner()));
+        return shard.clawbacks().sharesOf(checkout, clawback(fact, parent, checkout));
+    }
+
+    @Override
+    public boolean needsFeed(Movement fact, OperationRef parent) {
+        if (fact.type() != Movement.Type.CHARGEBACK_REVERSAL || parent.kind() != OperationRef.Kind.CAPTURE) {
+            return false;
+        }
+        List<LegShare> shares = sharesOf(fact, parent);
+        return (shares.isEmpty() ? List.of(new LegShare(sellerOf(parent), fact.amount())) : shares)
+                .stream()
+                        .anyMatch(share ->
+                                shard.refundable().mayMistakeWin(parent.owner(), share.seller(), share.amount()));
     }
 
     private @Nullable Saga refundOf(OperationRef ref) {

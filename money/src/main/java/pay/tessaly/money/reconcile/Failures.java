@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.saga.Decline;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Declines.Row;
@@ -136,7 +135,7 @@ record Failures(Reconciliation state) implements Declines.Booker {
         OperationRef ref = decline.ref();
         String seller = row.seller().isEmpty() ? state.books().sellerOf(ref) : row.seller();
         boolean isSilent = state.books().stepOf(ref) != null || mayAwaitSagas();
-        state.record(Movement.failureOf(decline), ref, seller, row.gateway(), isSilent, Funding.NONE, nowMs);
+        state.record(Movement.failureOf(decline), ref, seller, row.gateway(), isSilent, LateFact.Shares.NONE, nowMs);
         declines().save(decline, Row.TAKEN_UNPOSTED);
     }
 
@@ -169,7 +168,7 @@ record Failures(Reconciliation state) implements Declines.Booker {
     /** A refund's is known only once the refund is. */
     String sellerOf(LateFact fact) {
         Booked booked = fact.booked();
-        return booked.seller().isEmpty()
+        return booked.seller().isEmpty() && !fact.transfer().isEmpty()
                 ? state.books()
                         .sellerOf(new OperationRef(OperationRef.Kind.REFUND, booked.checkout(), fact.transfer(), 1))
                 : booked.seller();

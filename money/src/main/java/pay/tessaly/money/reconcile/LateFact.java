@@ -1,6 +1,9 @@
 package pay.tessaly.money.reconcile;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.EnumSet;
+import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -9,6 +12,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.base.TaggedFields;
+import pay.tessaly.money.checkout.LegShare;
 import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OneStepSaga;
@@ -26,6 +30,7 @@ import pay.tessaly.money.saga.SagaStateMachine;
  *     In a restored shard it may also await its saga
  * @param funding what the ledger gave back to the sources of a failed capture, or took again for a failed refund. Since V0_6
  * @param eventFollows whether its event is a later record, as {@link pay.tessaly.money.checkout.HeldEvents} has it
+ * @param legs what each leg bore of it when it was booked, if it concerns several. Since V0_7
  */
 public record LateFact(
         int shard,
@@ -36,7 +41,8 @@ public record LateFact(
         String transfer,
         boolean isSilent,
         Funding funding,
-        boolean eventFollows)
+        boolean eventFollows,
+        List<LegShare> legs)
         implements Encodable {
     /** In the binary form it comes before the transfer, and no id is this long. */
     private static final int SILENT = 126;
@@ -46,6 +52,7 @@ public record LateFact(
 
     private static final int FUNDING = 2;
     private static final int EVENT_FOLLOWS = 3;
+    private static final int LEGS = 4;
 
     /** A chargeback and its win may have one id. This then ends the key of the one that is booked second. */
     public static final String TWIN = "#twin";
@@ -83,6 +90,17 @@ public record LateFact(
     /** The key that releases before V0_4 gave the same fact. */
     public String plainKey() {
         return plainKey(booked.movement().id());
+    }
+
+    /** What booking a fact has found out about it. */
+    record Shares(Funding funding, List<LegShare> legs) {
+        static final Shares NONE = new Shares(Funding.NONE, List.of());
+    }
+
+    /** Whether it is about this seller's leg or payout. */
+    public boolean concerns(String seller) {
+        return booked.seller().equals(seller)
+                || legs.stream().anyMatch(leg -> leg.seller().equals(seller));
     }
 
     /** That of a fee's or bank transfer's key, or 0 if it has none. */
@@ -178,6 +196,7 @@ public record LateFact(
                 .text(RETURNED_PAYOUT, isFailure ? "" : transfer)
                 .nested(FUNDING, funding.orNull())
                 .flag(EVENT_FOLLOWS, eventFollows)
+                .nested(LEGS, legs.isEmpty() ? null : to -> to.list(legs, LegShare::write))
                 .end();
         out.number(bookedAtMs);
         if (isFailure) {
@@ -190,7 +209,7 @@ public record LateFact(
         int shard = in.count();
         int number = in.count();
         Booked booked = Booked.read(in);
-        TaggedFields fields = TaggedFields.readIfAny(in, EVENT_FOLLOWS);
+        TaggedFields fields = TaggedFields.readIfAny(in, LEGS);
         String returned = fields.text(RETURNED_PAYOUT);
         long bookedAtMs = in.number();
         boolean isFailure = booked.movement().type().isFailure();
@@ -204,24 +223,35 @@ public record LateFact(
                 isFailure ? in.text() : returned,
                 isSilent,
                 Funding.in(fields, FUNDING),
-                fields.flag(EVENT_FOLLOWS));
+                fields.flag(EVENT_FOLLOWS),
+                requireNonNullElse(fields.nested(LEGS, list -> list.list(LegShare::read)), List.of()));
     }
 
     LateFact announced(String seller, long nowMs) {
         var named = new Booked(booked.movement(), booked.checkout(), seller, booked.gateway());
-        return new LateFact(shard, series, number, named, nowMs, transfer, false, funding, false);
+        return new LateFact(shard, series, number, named, nowMs, transfer, false, funding, false, legs);
     }
 
-    LateFact with(Funding shares) {
-        return new LateFact(shard, series, number, booked, bookedAtMs, transfer, isSilent, shares, eventFollows);
+    LateFact with(Shares shares) {
+        return new LateFact(
+                shard,
+                series,
+                number,
+                booked,
+                bookedAtMs,
+                transfer,
+                isSilent,
+                shares.funding,
+                eventFollows,
+                shares.legs);
     }
 
     LateFact withEventToFollow() {
-        return new LateFact(shard, series, number, booked, bookedAtMs, transfer, isSilent, funding, true);
+        return new LateFact(shard, series, number, booked, bookedAtMs, transfer, isSilent, funding, true, legs);
     }
 
     private LateFact at(GatewayNumber gateway) {
         var placed = new Booked(booked.movement(), "", "", gateway);
-        return new LateFact(shard, series, number, placed, bookedAtMs, transfer, isSilent, funding, eventFollows);
+        return new LateFact(shard, series, number, placed, bookedAtMs, transfer, isSilent, funding, eventFollows, legs);
     }
 }

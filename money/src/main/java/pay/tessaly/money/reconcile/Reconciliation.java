@@ -18,6 +18,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.HashSlice;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.checkout.Correction;
+import pay.tessaly.money.checkout.LegShare;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
@@ -253,19 +254,20 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
     void post(Movement fact, OperationRef parent, long nowMs) {
         String seller = books.sellerOf(parent);
         Funding before = books.returnedToSources(parent);
+        List<LegShare> legs = books.sharesOf(fact, parent);
         long excess = books.book(fact, parent, nowMs);
         Funding after = books.returnedToSources(parent);
-        Funding funding = after.beyond(before).plus(before.beyond(after));
+        var shares = new LateFact.Shares(after.beyond(before).plus(before.beyond(after)), legs);
         ShardHistory.Item listed = LateFact.find(history, fact, parent, books.shard());
         boolean mayWait = fact.type().isFailure() && failures.awaitsEndOfSaga(parent);
         if (listed == null) {
-            record(fact, parent, seller, books.gatewayOf(parent), mayWait, funding, nowMs);
+            record(fact, parent, seller, books.gatewayOf(parent), mayWait, shares, nowMs);
         } else {
             LateFact unposted = LateFact.read(listed.value());
             boolean isUntold = inheritedFailures.containsKey(listed.key())
                     || (unposted.shard() == shard && unposted.number() > factsTold());
             if (unposted.isSilent() && !(mayWait && isUntold)) {
-                announce(listed.key(), unposted.with(funding), seller, nowMs);
+                announce(listed.key(), unposted.with(shares), seller, nowMs);
             }
         }
         if (excess > 0) {
@@ -327,7 +329,7 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
             String seller,
             GatewayNumber gateway,
             boolean isSilent,
-            Funding funding,
+            LateFact.Shares shares,
             long nowMs) {
         boolean namesTransfer = fact.type().isFailure()
                 ? parent.kind() == OperationRef.Kind.PAYOUT || parent.kind() == OperationRef.Kind.REFUND
@@ -337,7 +339,7 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
                 0,
                 namesTransfer ? parent.part() : "",
                 isSilent,
-                funding,
+                shares,
                 nowMs);
         if (fact.type().isFailure()) {
             OperationName name = OperationName.of(parent, fact.id());
@@ -386,7 +388,7 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
                                 .at(source),
                         nowMs);
             }
-            record(new Booked(row, "", "", source), gateway, "", false, Funding.NONE, nowMs);
+            record(new Booked(row, "", "", source), gateway, "", false, LateFact.Shares.NONE, nowMs);
         }
         return Verdict.OK;
     }
@@ -396,9 +398,20 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
                 && LateFact.find(history, fact, parent, books.shard()) == null;
     }
 
-    private void record(Booked fact, int gateway, String transfer, boolean isSilent, Funding funding, long nowMs) {
+    private void record(
+            Booked fact, int gateway, String transfer, boolean isSilent, LateFact.Shares shares, long nowMs) {
         lateFacts++;
-        var listed = new LateFact(shard, breaks.series(), lateFacts, fact, nowMs, transfer, isSilent, funding, false);
+        var listed = new LateFact(
+                shard,
+                breaks.series(),
+                lateFacts,
+                fact,
+                nowMs,
+                transfer,
+                isSilent,
+                shares.funding(),
+                false,
+                shares.legs());
         long position = store(listed.newKey(gateway, history, books.shard()), listed);
         history.append(Stored.LATE_FACT_INDEX, numberKey(lateFacts), out -> out.number(position));
     }

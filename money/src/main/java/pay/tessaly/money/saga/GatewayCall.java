@@ -32,7 +32,7 @@ public record GatewayCall(
      */
     public record Holding(String returnUrl, String terms) implements Detail {}
 
-    /** A capture that its client asked for alone. The gateway keeps its terms for a restore. */
+    /** A capture of legs that their client asked for one by one. The gateway keeps its terms for a restore. */
     public record OneLeg(String terms) implements Detail {}
 
     /** A capture whose hold is voided. No copy can succeed any more, so it need only be looked up. */

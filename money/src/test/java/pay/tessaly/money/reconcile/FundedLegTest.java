@@ -173,7 +173,7 @@ class FundedLegTest {
                         .movement();
                 var moved = new Split(Arrays.stream(numbers).sum(), numbers[0], numbers[1]);
                 return shop.apply(new CheckoutCommand.Allocate(new ChargebackAllocation(
-                        "c", "a", chargeback.id(), "USD", chargeback.amount(), moved, Requester.UNKNOWN, 0)));
+                        "c", "a", chargeback.id(), "USD", chargeback.amount(), moved, Requester.UNKNOWN, 0, false)));
             }
             case "paid", "declined" -> {
                 if (cardOf(shop, words.get(1)) > 0) {

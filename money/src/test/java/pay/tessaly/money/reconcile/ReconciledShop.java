@@ -53,9 +53,13 @@ final class ReconciledShop {
     }
 
     ReconciledShop(FeatureLevel level, boolean manual, List<Order.Leg> legs) {
+        this(level, new CheckoutCommand.Submit("c", new Order("u", "USD", "tok", 900, manual, legs)));
+    }
+
+    ReconciledShop(FeatureLevel level, CheckoutCommand.Submit submit) {
         this.level = level;
         start();
-        apply(new CheckoutCommand.Submit("c", new Order("u", "USD", "tok", 900, manual, legs)));
+        apply(submit);
     }
 
     private void start() {

@@ -46,6 +46,9 @@ public final class GatewayCommand implements Callable<Integer> {
             description = "The account that its profile states. Without it, each start with no state is a new account.")
     private @Nullable String account;
 
+    @Option(names = "--one-capture", description = "Allow only one capture for an order, as most providers do.")
+    private boolean oneCapture;
+
     @Option(names = "--threads", description = "Event loops.")
     private int threads = Math.min(8, Runtime.getRuntime().availableProcessors());
 
@@ -91,7 +94,7 @@ public final class GatewayCommand implements Callable<Integer> {
                     secret("TPAY_GATEWAY_KEY"),
                     secret("TPAY_WEBHOOK_SECRET"),
                     schedule,
-                    Statement.ofAccount(account),
+                    Statement.ofAccount(account, oneCapture),
                     state == null ? null : new StateFile(state),
                     stripe ? new FakeStripe(secret("TPAY_WEBHOOK_SECRET")) : null);
         } catch (IllegalArgumentException | UncheckedIOException e) {

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * refund has its capture's seller and its authorization's checkout.
  *
  * @param issuerDeclined declined by the issuer or bank, and not by a rule such as an earlier void
- * @param seller a capture's seller or a payout's destination
+ * @param seller a capture's seller or a payout's destination. It is null for a capture of a whole order
  * @param refund set only on a refund that a client asked for
  * @param createdUs when its first call took effect, which is also when the work on it began
  * @param decidedUs 0 while it is pending

@@ -3,8 +3,9 @@ package pay.tessaly.gatewaysimulator.model;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the gateway says of itself in its profile, which changes nothing that it does. A null field leaves the truth, or no rate.
+ * What the gateway says of itself in its profile, which changes nothing that it does, but for {@code oneCapture}. A null field leaves the truth, or no rate.
  *
+ * @param oneCapture it takes one capture of a hold, which names no seller and frees the rest
  * @param withheld it serves no profile and ignores {@code Tpay-Account}, like an adapter for release 0.6
  */
 public record Statement(
@@ -16,10 +17,11 @@ public record Statement(
         @Nullable Boolean promisesBounds,
         @Nullable Boolean closesKeys,
         @Nullable Integer rate,
+        boolean oneCapture,
         boolean withheld) {
-    public static final Statement TRUTH = new Statement(null, null, null, null, null, null, null, null, false);
+    public static final Statement TRUTH = ofAccount(null, false);
 
-    public static Statement ofAccount(@Nullable String account) {
-        return new Statement(account, null, null, null, null, null, null, null, false);
+    public static Statement ofAccount(@Nullable String account, boolean oneCapture) {
+        return new Statement(account, null, null, null, null, null, null, null, oneCapture, false);
     }
 }

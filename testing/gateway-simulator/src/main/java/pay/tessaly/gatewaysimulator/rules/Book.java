@@ -32,6 +32,7 @@ final class Book {
 
     volatile boolean voidSparesChallenge;
     volatile boolean declinesDisputedRefunds;
+    volatile boolean oneCapture;
 
     private final Object[] familyLocks;
     private final TextIndex byReference;
@@ -117,7 +118,7 @@ final class Book {
                 return Decline.AUTHORIZATION_VOIDED;
             } else if (order.amount() > parent.uncovered()) {
                 return Decline.EXCEEDS_AUTHORIZATION;
-            } else if (parent.captures() >= CAPTURES_MAX) {
+            } else if (parent.captures() >= (oneCapture ? 1 : CAPTURES_MAX)) {
                 return Decline.TOO_MANY_CAPTURES;
             }
             issuerDeclines |=
@@ -202,7 +203,8 @@ final class Book {
                     && operation.type() == OperationType.AUTHORIZATION
                     && operation.status() != OperationStatus.DECLINED
                     && !operation.has(Mark.VOIDED)
-                    && operation.uncovered() > 0;
+                    && operation.uncovered() > 0
+                    && !(oneCapture && operation.captures() > 0);
         }
     }
 

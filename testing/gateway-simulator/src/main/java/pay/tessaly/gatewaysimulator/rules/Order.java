@@ -15,7 +15,7 @@ record Order(OperationType type, long amount, String currency, String parentId, 
     private static final int URL_CHARS_MAX = 2048;
     private static final int METADATA_MAX = 10;
 
-    static Order parse(OperationType type, byte[] json) {
+    static Order parse(OperationType type, byte[] json, boolean oneCapture) {
         JsonNode body = tree(json);
         String reference = reference(body);
         String destination = type == OperationType.PAYOUT ? text(body, "destination") : returnUrl(body);
@@ -24,7 +24,14 @@ record Order(OperationType type, long amount, String currency, String parentId, 
             case AUTHORIZATION ->
                 new Order(
                         type, amount(body), currency(body), "", text(body, "payment_method"), with(labels, "checkout"));
-            case CAPTURE -> new Order(type, amount(body), "", text(body, "authorization"), "", with(labels, "seller"));
+            case CAPTURE ->
+                new Order(
+                        type,
+                        amount(body),
+                        "",
+                        text(body, "authorization"),
+                        "",
+                        oneCapture ? labels : with(labels, "seller"));
             case VOID -> new Order(type, 0, "", text(body, "authorization"), "", labels);
             case REFUND -> new Order(type, amount(body), "", text(body, "capture"), "", labels);
             case PAYOUT -> new Order(type, amount(body), currency(body), "", "", with(labels, "payout"));

@@ -112,7 +112,9 @@ final class OwnProtocol implements Dialect {
             OperationType type = kind.creates();
             return type == null
                     ? read(kind, request).reference()
-                    : Order.parse(type, request.body()).labels().reference();
+                    : Order.parse(type, request.body(), book.oneCapture)
+                            .labels()
+                            .reference();
         } catch (Refusal invalid) {
             return "";
         }

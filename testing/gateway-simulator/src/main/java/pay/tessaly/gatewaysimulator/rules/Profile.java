@@ -58,6 +58,9 @@ final class Profile {
                 .put("lists_captures", requireNonNullElse(stated.listsCaptures(), true))
                 .put("promises_bounds", requireNonNullElse(stated.promisesBounds(), true))
                 .put("closes_keys", requireNonNullElse(stated.closesKeys(), true));
+        if (stated.oneCapture()) {
+            json.put("one_capture", true);
+        }
         if (stated.rate() != null) {
             json.put("rate", stated.rate());
         }

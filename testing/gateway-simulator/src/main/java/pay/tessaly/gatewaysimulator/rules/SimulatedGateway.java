@@ -123,6 +123,7 @@ public final class SimulatedGateway {
     /** Replaces what its profile says. */
     public void state(Statement statement) {
         profile.state(statement);
+        book.oneCapture = statement.oneCapture();
     }
 
     public Statement statement() {

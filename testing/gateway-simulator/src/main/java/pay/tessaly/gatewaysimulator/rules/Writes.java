@@ -39,7 +39,7 @@ final class Writes {
         if (key == null || key.isEmpty() || key.length() > KEY_CHARS_MAX) {
             throw Refusal.badRequest("Idempotency-Key must have 1 to " + KEY_CHARS_MAX + " characters");
         }
-        Order order = Order.parse(type, request.body());
+        Order order = Order.parse(type, request.body(), book.oneCapture);
         var draft =
                 new Draft(order, order.labels().encode(), parent(order), fault != Fault.ERROR_BEFORE, worker.nowUs());
         created = false;

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.load.audit.GatewayOperation.Outcome;
 import pay.tessaly.load.history.History;
@@ -116,6 +117,12 @@ final class GatewayFacts {
     }
 
     private boolean addToLeg(Movements movements, int checkout, GatewayOperation operation) {
+        if (operation.seller().isEmpty()) {
+            // Only a gateway with one capture for an order takes one that names no seller. It pays for every leg.
+            IntStream.range(plan.firstLeg(checkout), plan.endLeg(checkout))
+                    .forEach(leg -> movements.add(leg, operation.id()));
+            return isFor(operation, plan.total(checkout), plan.currency(checkout));
+        }
         int leg = plan.legOf(checkout, operation.seller());
         if (leg >= 0) {
             movements.add(leg, operation.id());
@@ -136,8 +143,10 @@ final class GatewayFacts {
                 operation.type() == OperationType.REFUND
                         && operation.checkout().equals(plan.ids().of(refund.checkout()));
         };
+        boolean isOfWholeOrder =
+                operation.type() == OperationType.REFUND && operation.seller().isEmpty();
         if (!fits
-                || !operation.seller().equals(Ids.seller(transfer.seller()))
+                || !(isOfWholeOrder || operation.seller().equals(Ids.seller(transfer.seller())))
                 || !isFor(operation, transfer.amount(), transfer.currency())) {
             history.transfers().broken(Promise.ONCE, number, "didn't ask for " + operation);
         }

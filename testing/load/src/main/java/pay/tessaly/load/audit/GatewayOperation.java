@@ -25,6 +25,24 @@ public record GatewayOperation(
         long workToUs,
         boolean faulted) {
 
+    /** One leg's part of an operation on a capture of a whole order. */
+    GatewayOperation ofLeg(String leg, long part) {
+        return new GatewayOperation(
+                id,
+                type,
+                outcome,
+                part,
+                currency,
+                checkout,
+                leg,
+                transfer,
+                createdUs,
+                decidedUs,
+                workFromUs,
+                workToUs,
+                faulted);
+    }
+
     public enum Outcome {
         PENDING,
         SUCCEEDED,

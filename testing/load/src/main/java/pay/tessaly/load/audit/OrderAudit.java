@@ -2,8 +2,11 @@ package pay.tessaly.load.audit;
 
 import static pay.tessaly.load.history.RunClock.NEVER;
 
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.load.audit.GatewayOperation.Outcome;
 import pay.tessaly.load.history.JournalEntry;
@@ -24,12 +27,12 @@ record OrderAudit(OrderHistory seen, List<GatewayOperation> operations, List<Jou
         }
         MarketOrder order = seen.order();
         boolean isHeld = checkAuthorization(shown);
+        List<GatewayOperation> byLeg = shown.hasOneCapture() ? divideAmongLegs(shown) : operations;
         for (int leg = 0; leg < order.legs().size(); leg++) {
             String seller = order.legs().get(leg).seller();
-            List<GatewayOperation> own = operations.stream()
-                    .filter(each -> each.seller().equals(seller))
-                    .toList();
-            checkCapture(leg, shown.legs().get(leg), own, isHeld);
+            List<GatewayOperation> own =
+                    byLeg.stream().filter(each -> each.seller().equals(seller)).toList();
+            checkCapture(leg, shown, own, isHeld);
             checkRefunds(leg, shown.legs().get(leg), own);
             if (journalIsWhole) {
                 List<JournalEntry> posted = entries.stream()
@@ -41,9 +44,9 @@ record OrderAudit(OrderHistory seen, List<GatewayOperation> operations, List<Jou
         List<String> sellers =
                 order.legs().stream().map(MarketOrder.Leg::seller).toList();
         require(
-                operations.stream()
+                byLeg.stream()
                         .allMatch(each -> each.currency().equals(order.currency())
-                                && (each.seller().isEmpty() || sellers.contains(each.seller()))),
+                                && (isOfHold(each) || sellers.contains(each.seller()))),
                 Promise.ONCE,
                 "didn't ask for one of " + operations);
         require(
@@ -52,6 +55,57 @@ record OrderAudit(OrderHistory seen, List<GatewayOperation> operations, List<Jou
                 Promise.ENTRIES,
                 "didn't call for one of " + entries);
         checkEnd(shown, isHeld);
+    }
+
+    private static boolean isOfHold(GatewayOperation operation) {
+        return operation.type() == OperationType.AUTHORIZATION || operation.type() == OperationType.VOID;
+    }
+
+    /** Checks the order's one capture as a whole, and gives each leg its part of that and the refunds that were asked of it. */
+    private List<GatewayOperation> divideAmongLegs(ShownOrder shown) {
+        List<MarketOrder.Leg> legs = seen.order().legs();
+        long[] cards = IntStream.range(0, legs.size())
+                .mapToLong(leg -> legs.get(leg).fate() == Fate.SHIPPED
+                        ? cardOf(shown.legs().get(leg), legs.get(leg))
+                        : 0)
+                .toArray();
+        long lastAskedUs = IntStream.range(0, legs.size())
+                .mapToLong(leg -> seen.leg(leg).askedUs)
+                .max()
+                .orElse(NEVER);
+        List<GatewayOperation> byLeg = new ArrayList<>();
+        for (GatewayOperation each : operations) {
+            require(each.seller().isEmpty(), Promise.ONCE, "has one capture, and " + each);
+            if (each.type() == OperationType.CAPTURE) {
+                require(
+                        each.amount() == LongStream.of(cards).sum() && each.createdUs() + skewUs >= lastAskedUs,
+                        Promise.ONCE,
+                        "shows " + shown + ", and the gateway has " + each);
+                require(
+                        entries.stream().allMatch(entry -> entry.postedUs() + skewUs >= each.decidedUs()),
+                        Promise.ENTRIES,
+                        "has an entry from before " + each);
+                IntStream.range(0, legs.size())
+                        .filter(leg -> cards[leg] > 0)
+                        .forEach(leg -> byLeg.add(each.ofLeg(legs.get(leg).seller(), cards[leg])));
+            } else {
+                byLeg.add(isOfHold(each) ? each : each.ofLeg(sellerOfRefund(each.transfer()), each.amount()));
+            }
+        }
+        return byLeg;
+    }
+
+    /** The parts of the refund of all that remained are numbered by the legs' names, of which the platform's sorts by its sign. */
+    private String sellerOfRefund(String id) {
+        List<String> byName = seen.order().legs().stream()
+                .map(MarketOrder.Leg::seller)
+                .sorted(Comparator.comparing(seller -> seller.equals(MarketOrder.SHIPPING) ? '_' + seller : seller))
+                .toList();
+        return IntStream.range(0, byName.size())
+                .filter(rank -> id.equals("all.all-" + (rank + 1)))
+                .mapToObj(byName::get)
+                .findFirst()
+                .orElse(id);
     }
 
     /** Returns whether its funds were held. */
@@ -89,7 +143,8 @@ record OrderAudit(OrderHistory seen, List<GatewayOperation> operations, List<Jou
         return !holds.isEmpty();
     }
 
-    private void checkCapture(int number, ShownOrder.Leg shown, List<GatewayOperation> own, boolean isHeld) {
+    private void checkCapture(int number, ShownOrder order, List<GatewayOperation> own, boolean isHeld) {
+        ShownOrder.Leg shown = order.legs().get(number);
         MarketOrder.Leg leg = seen.order().legs().get(number);
         List<GatewayOperation> asked = own.stream()
                 .filter(each -> each.type() == OperationType.CAPTURE)
@@ -106,18 +161,26 @@ record OrderAudit(OrderHistory seen, List<GatewayOperation> operations, List<Jou
                                         && each.createdUs() + skewUs >= seen.leg(number).askedUs),
                 Promise.ONCE,
                 facts);
+        List<GatewayOperation> deciding = order.hasOneCapture()
+                ? operations.stream()
+                        .filter(each -> each.type() == OperationType.CAPTURE)
+                        .toList()
+                : asked;
         String status;
         if (!isHeld || leg.fate() == Fate.DROPPED) {
             status = "canceled";
         } else if (leg.fate() == Fate.LEFT_OPEN) {
             status = "pending";
+        } else if (order.hasOneCapture() && hasOpenLeg()) {
+            status = "capturing";
         } else {
-            status = captures.isEmpty() && leg.funded() < leg.amount() ? "declined" : "captured";
+            boolean needsCapture = leg.funded() < leg.amount() || !deciding.isEmpty();
+            status = needsCapture && succeeded(deciding, OperationType.CAPTURE).isEmpty() ? "declined" : "captured";
         }
         require(
                 shown.status().equals(status)
                         && (!status.equals("declined")
-                                || asked.stream().anyMatch(each -> each.outcome() == Outcome.DECLINED_BY_ISSUER)),
+                                || deciding.stream().anyMatch(each -> each.outcome() == Outcome.DECLINED_BY_ISSUER)),
                 Promise.MEANING,
                 facts);
         require(
@@ -128,6 +191,10 @@ record OrderAudit(OrderHistory seen, List<GatewayOperation> operations, List<Jou
                                 && isShare(terms.tax(), leg.tax(), leg)),
                 Promise.MEANING,
                 facts);
+    }
+
+    private boolean hasOpenLeg() {
+        return seen.order().legs().stream().anyMatch(leg -> leg.fate() == Fate.LEFT_OPEN);
     }
 
     private long cardOf(ShownOrder.Leg shown, MarketOrder.Leg leg) {
@@ -198,7 +265,7 @@ record OrderAudit(OrderHistory seen, List<GatewayOperation> operations, List<Jou
                         ? cardOf(shown.legs().get(leg), order.legs().get(leg))
                         : 0)
                 .sum();
-        boolean isOpen = order.legs().stream().anyMatch(leg -> leg.fate() == Fate.LEFT_OPEN);
+        boolean isOpen = hasOpenLeg();
         String status = isOpen
                 ? "authorized"
                 : shown.legs().stream().anyMatch(ShownOrder.Leg::isCaptured) ? "completed" : "compensated";
@@ -209,7 +276,7 @@ record OrderAudit(OrderHistory seen, List<GatewayOperation> operations, List<Jou
                 .orElse(NEVER);
         if (isOpen) {
             require(voidedUs == NEVER, Promise.MEANING, "has an open leg, but its hold is voided");
-        } else if (captured < order.total() && shown.isFinal()) {
+        } else if (captured < order.total() && !(shown.hasOneCapture() && captured > 0) && shown.isFinal()) {
             require(
                     voidedUs <= seen.seenFinalUs() + skewUs,
                     Promise.MEANING,

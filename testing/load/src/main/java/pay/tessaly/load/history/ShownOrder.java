@@ -14,6 +14,7 @@ public record ShownOrder(
         @Nullable String reason,
         @Nullable Map<String, String> metadata,
         @Nullable Action action,
+        @JsonProperty("one_capture") @Nullable Boolean oneCapture,
         List<Leg> legs) {
     private static final List<Set<String>> STAGES = List.of(
             Set.of("pending"),
@@ -49,6 +50,17 @@ public record ShownOrder(
 
     public boolean isFinal() {
         return isLast(status);
+    }
+
+    public boolean hasOneCapture() {
+        return Boolean.TRUE.equals(oneCapture);
+    }
+
+    /** Whether the leg is asked for, and can't end until the order's other legs are decided. */
+    public boolean awaitsOtherLegs(int leg) {
+        return hasOneCapture()
+                && legs.get(leg).status.equals("capturing")
+                && legs.stream().anyMatch(other -> other.status.equals("pending"));
     }
 
     /** Whether the authorization's outcome is still open. */

@@ -3,6 +3,7 @@ package pay.tessaly.load.traffic;
 import java.net.URI;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +35,9 @@ final class Fulfilment {
 
     /** The legs and the refunds of legs that are under way. */
     private int errands;
+
+    /** The shipped legs that wait for the order's one capture. */
+    private final List<Integer> uncaptured = new ArrayList<>();
 
     /** @param toGateways posts to a path at the run's own gateways, as a shopper's browser would */
     Fulfilment(Stage stage, Client client, Consumer<String> toGateways, OrderHistory history) {
@@ -126,14 +130,21 @@ final class Fulfilment {
                                 ? Map.of("id", "parcel", "amount", leg.captured())
                                 : Map.of(),
                         sentUs -> seen.askedUs = Math.min(seen.askedUs, sentUs)),
-                shown -> shown.legs().get(number).hasEnded(),
+                shown -> shown.legs().get(number).hasEnded() || shown.awaitsOtherLegs(number),
                 shown -> {
-                    if (shown.legs().get(number).isCaptured()) {
-                        refund(leg, seen);
-                        deliver(leg, seen);
+                    if (shown.awaitsOtherLegs(number)) {
+                        uncaptured.add(number);
                     }
+                    followUp(number, shown);
                     errandDone();
                 });
+    }
+
+    private void followUp(int number, ShownOrder shown) {
+        if (shown.legs().get(number).isCaptured()) {
+            refund(order.legs().get(number), history.leg(number));
+            deliver(order.legs().get(number), history.leg(number));
+        }
     }
 
     private void refund(MarketOrder.Leg leg, OrderHistory.Leg seen) {
@@ -174,9 +185,19 @@ final class Fulfilment {
     }
 
     private void errandDone() {
-        if (--errands == 0 && order.legs().stream().noneMatch(leg -> leg.fate() == Fate.LEFT_OPEN)) {
-            awaitEnd();
+        if (--errands > 0 || order.legs().stream().anyMatch(leg -> leg.fate() == Fate.LEFT_OPEN)) {
+            return;
         }
+        if (uncaptured.isEmpty()) {
+            awaitEnd();
+            return;
+        }
+        errands++;
+        calls.awaitOrder(new Call("GET", WAIT), ShownOrder::isFinal, shown -> {
+            uncaptured.forEach(number -> followUp(number, shown));
+            uncaptured.clear();
+            errandDone();
+        });
     }
 
     private void awaitEnd() {

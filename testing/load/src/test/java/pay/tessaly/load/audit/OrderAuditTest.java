@@ -62,6 +62,7 @@ class OrderAuditTest {
                 null,
                 Map.of(),
                 null,
+                null,
                 List.of(
                         new ShownOrder.Leg(legStatus, new ShownOrder.Terms(500, 50, 40, 400L), null),
                         new ShownOrder.Leg("canceled", null, null)));

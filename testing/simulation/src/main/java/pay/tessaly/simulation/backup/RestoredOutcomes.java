@@ -184,10 +184,16 @@ final class RestoredOutcomes {
                 List<OperationRecord> own = of(purchase, all).stream()
                         .filter(each -> seller.equals(each.seller()))
                         .toList();
+                List<OperationRecord> shared = of(purchase, all).stream()
+                        .filter(each -> each.seller() == null
+                                && each.type() != OperationType.AUTHORIZATION
+                                && each.type() != OperationType.VOID)
+                        .toList();
                 long kept = sum(own, OperationType.CAPTURE)
                         - sum(own, OperationType.REFUND)
                         - sum(own, OperationType.CHARGEBACK)
-                        + sum(own, OperationType.CHARGEBACK_REVERSAL);
+                        + sum(own, OperationType.CHARGEBACK_REVERSAL)
+                        + keptOfOneCapture(purchase, seller, checkout, shared);
                 boolean isSold = checkout.path("legs")
                         .valueStream()
                         .anyMatch(leg -> leg.path("seller").asString().equals(seller)
@@ -200,7 +206,8 @@ final class RestoredOutcomes {
                         .path("balance")
                         .asLong();
                 boolean isOpen = OPEN.contains(status(checkout))
-                        || own.stream().anyMatch(each -> each.status() == OperationStatus.PENDING);
+                        || Stream.concat(own.stream(), shared.stream())
+                                .anyMatch(each -> each.status() == OperationStatus.PENDING);
                 Violation.unless(
                         isOpen ? payable <= Math.max(due, kept) : payable == due,
                         "%s is owed %d, not %d, for %s, with %s",
@@ -211,6 +218,28 @@ final class RestoredOutcomes {
                         own);
             }
         }
+    }
+
+    /** These disputes are all of whole captures, so each takes the whole leg. */
+    private static long keptOfOneCapture(
+            Purchase purchase, String seller, JsonNode checkout, List<OperationRecord> shared) {
+        if (sum(shared, OperationType.CAPTURE) == 0
+                || sum(shared, OperationType.CHARGEBACK) > sum(shared, OperationType.CHARGEBACK_REVERSAL)) {
+            return 0;
+        }
+        long sold = checkout.path("legs")
+                .valueStream()
+                .filter(leg -> leg.path("seller").asString().equals(seller))
+                .mapToLong(leg -> (checkout.has("per_leg") ? leg.path("capture") : leg)
+                        .path("amount")
+                        .asLong(0))
+                .sum();
+        List<OperationRecord> refunds = shared.stream()
+                .filter(each -> purchase.transfers.stream()
+                        .anyMatch(call -> call.path().endsWith("/refunds/" + each.refund())
+                                && call.body().contains('"' + seller + '"')))
+                .toList();
+        return sold - sum(refunds, OperationType.REFUND);
     }
 
     private static long sum(List<OperationRecord> operations, OperationType type) {

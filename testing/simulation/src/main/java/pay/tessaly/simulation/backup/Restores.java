@@ -247,6 +247,9 @@ public final class Restores implements Scenario {
                         && !entry.path("kind").asString().startsWith("break"))
                 .map(entry -> entry.path("kind").asString()
                         + ' '
+                        + (world.gateway().hasOneCapture()
+                                ? entry.path("seller").asString("") + ' '
+                                : "")
                         + entry.path("gateway_operation").asString())
                 .toList();
     }

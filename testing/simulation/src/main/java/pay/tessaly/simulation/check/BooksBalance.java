@@ -59,6 +59,10 @@ public final class BooksBalance {
                         operation);
                 continue;
             }
+            if (operation.seller() == null && !found.isEmpty()) {
+                // The legs of an order's one capture have an entry each.
+                found = List.of(found.stream().mapToLong(Long::longValue).sum());
+            }
             List<Long> expected = switch (operation.type()) {
                 case CAPTURE -> List.of(-operation.amount());
                 case REFUND, PAYOUT -> List.of(operation.amount());

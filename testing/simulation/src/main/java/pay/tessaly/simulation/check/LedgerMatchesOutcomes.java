@@ -37,8 +37,9 @@ public final class LedgerMatchesOutcomes {
                         .toList();
                 // A failure that overtook its success leaves no entry.
                 List<String> undoing = successes.getOrDefault(resource.wish().id(), List.of()).stream()
-                        .filter(operation -> leg.seller().equals(operation.seller()))
-                        .filter(operation -> !evidence.hasFailed(operation)
+                        .filter(operation ->
+                                operation.seller() == null || leg.seller().equals(operation.seller()))
+                        .filter(operation -> !(evidence.hasFailed(operation) || mayLeaveLegOut(operation, resource))
                                 || found.stream()
                                         .anyMatch(entry -> entry.path("gateway_operation")
                                                 .asString("")
@@ -56,6 +57,16 @@ public final class LedgerMatchesOutcomes {
                 found.forEach(entry -> checkAmounts(entry, resource, leg));
             }
         }
+    }
+
+    /** The reversal of an order's one capture has nothing for a leg that is charged back whole. {@link BooksBalance} checks its sum. */
+    private static boolean mayLeaveLegOut(OperationRecord operation, Resource resource) {
+        return operation.type() == OperationType.REFUND
+                && operation.seller() == null
+                && operation.amount()
+                        < resource.wish().legs().stream()
+                                .mapToLong(Resource.Leg::amount)
+                                .sum();
     }
 
     static boolean isOfSaga(JsonNode entry) {

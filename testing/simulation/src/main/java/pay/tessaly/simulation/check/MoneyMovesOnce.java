@@ -29,25 +29,25 @@ public final class MoneyMovesOnce {
             List<String> disturbed = all.stream()
                     .filter(operation ->
                             evidence.isLate(operation) && resource.outcome().equals("compensated"))
-                    .map(OperationRecord::seller)
+                    .map(MoneyMovesOnce::sellerOf)
                     .distinct()
                     .toList();
             disturbed.forEach(seller -> checkUndone(
                     evidence,
                     resource,
                     all.stream()
-                            .filter(operation -> seller.equals(operation.seller()))
+                            .filter(operation -> seller.equals(sellerOf(operation)))
                             .toList()));
             List<String> found = done.stream()
                     .filter(operation ->
-                            operation.type() != OperationType.REFUND || !disturbed.contains(operation.seller()))
+                            operation.type() != OperationType.REFUND || !disturbed.contains(sellerOf(operation)))
                     .filter(_ -> !wasOvertaken(evidence, resource, done))
-                    .map(operation ->
-                            line(operation.type(), Objects.toString(operation.seller(), ""), operation.amount()))
+                    .map(operation -> line(operation.type(), sellerOf(operation), operation.amount()))
                     .sorted()
                     .toList();
-            List<String> expected =
-                    expected(resource, found, disturbed).sorted().toList();
+            List<String> expected = expected(resource, chargesOf(resource, done), found, disturbed)
+                    .sorted()
+                    .toList();
             Violation.unless(
                     found.equals(expected),
                     "%s is '%s', so the gateway should have %s, but it has %s",
@@ -64,6 +64,25 @@ public final class MoneyMovesOnce {
                     operation,
                     resource));
         }
+    }
+
+    /** It is empty for an order's one capture, and for all that builds on it. */
+    private static String sellerOf(OperationRecord operation) {
+        return Objects.toString(operation.seller(), "");
+    }
+
+    /** What the gateway should know the resource's legs as. It is one leg with no seller, where the order has one capture. */
+    private static List<Resource.Leg> chargesOf(Resource resource, List<OperationRecord> done) {
+        List<Resource.Leg> legs = resource.wish().legs();
+        boolean isWhole = resource.wish().kind() == Resource.Kind.REFUND
+                ? done.stream().anyMatch(refund -> refund.seller() == null)
+                : resource.ending()
+                        .filter(shown -> shown.body().has("one_capture"))
+                        .isPresent();
+        return isWhole
+                ? List.of(new Resource.Leg(
+                        "", legs.stream().mapToLong(Resource.Leg::amount).sum(), 0, 0))
+                : legs;
     }
 
     /** Whether a refund was declined by the failure of its one operation, before it had heard of the success. */
@@ -115,7 +134,8 @@ public final class MoneyMovesOnce {
                 .findFirst()
                 .orElseThrow();
         List<String> known = evidence.entriesByOwner().getOrDefault(capture.checkout(), List.of()).stream()
-                .filter(entry -> entry.path("seller").asString().equals(capture.seller()))
+                .filter(entry -> capture.seller() == null
+                        || entry.path("seller").asString().equals(capture.seller()))
                 .takeWhile(entry -> !entry.path("kind").asString().equals("capture_held"))
                 .map(entry -> entry.path("gateway_operation").asString(""))
                 .toList();
@@ -139,8 +159,8 @@ public final class MoneyMovesOnce {
     }
 
     /** @param disturbed the sellers whose reversals {@link #checkUndone} has looked at */
-    private static Stream<String> expected(Resource resource, List<String> found, List<String> disturbed) {
-        List<Resource.Leg> legs = resource.wish().legs();
+    private static Stream<String> expected(
+            Resource resource, List<Resource.Leg> legs, List<String> found, List<String> disturbed) {
         String hold = line(
                 OperationType.AUTHORIZATION,
                 "",

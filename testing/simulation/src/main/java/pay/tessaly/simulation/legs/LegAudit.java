@@ -114,7 +114,9 @@ record LegAudit(MarketOrder order, List<OperationRecord> operations, List<JsonNo
     private void checkMoney(Leg leg) {
         JsonNode terms = order.shown(leg).path("capture");
         List<OperationRecord> captures = of(OperationType.CAPTURE)
-                .filter(each -> leg.seller().equals(each.seller()))
+                .filter(each -> order.hasOneCapture()
+                        ? !terms.isMissingNode()
+                        : leg.seller().equals(each.seller()))
                 .toList();
         require(
                 captures.stream()
@@ -126,7 +128,13 @@ record LegAudit(MarketOrder order, List<OperationRecord> operations, List<JsonNo
                 .map(OperationRecord::amount)
                 .toList();
         require(
-                captured.equals(isCaptured(leg) ? List.of(terms.path("amount").asLong()) : List.of()),
+                captured.equals(
+                        isCaptured(leg)
+                                ? List.of(
+                                        order.hasOneCapture()
+                                                ? askedTotal()
+                                                : terms.path("amount").asLong())
+                                : List.of()),
                 "the gateway captured " + captured + " of " + leg);
         List<List<Long>> sales = entries.stream()
                 .filter(entry -> isSaleOf(entry, leg))
@@ -138,6 +146,22 @@ record LegAudit(MarketOrder order, List<OperationRecord> operations, List<JsonNo
         require(
                 sales.equals(isCaptured(leg) ? List.of(parts(terms)) : List.of()),
                 "the journal has the sales " + sales + " for " + leg);
+    }
+
+    private long askedTotal() {
+        return order.legs.stream()
+                .mapToLong(leg -> order.shown(leg).at("/capture/amount").asLong(0))
+                .sum();
+    }
+
+    /** A refund of an order's one capture names no seller at the gateway. */
+    private boolean isOf(Leg leg, OperationRecord refund) {
+        if (!order.hasOneCapture()) {
+            return leg.seller().equals(refund.seller());
+        }
+        return order.refunds.stream()
+                .filter(reply -> reply.text("id").equals(refund.refund()))
+                .allMatch(reply -> reply.text("seller").equals(leg.seller()));
     }
 
     /** Refunds go by what was captured, and not by what was ordered. */
@@ -156,9 +180,8 @@ record LegAudit(MarketOrder order, List<OperationRecord> operations, List<JsonNo
         require(
                 paid.isEmpty() || (isCaptured(leg) && (returned.getFirst() < sold.getFirst() || returned.equals(sold))),
                 "refunds returned " + returned + " of " + leg);
-        List<OperationRecord> made = of(OperationType.REFUND)
-                .filter(each -> leg.seller().equals(each.seller()))
-                .toList();
+        List<OperationRecord> made =
+                of(OperationType.REFUND).filter(each -> isOf(leg, each)).toList();
         require(
                 made.stream().allMatch(each -> each.refund() != null && each.amount() <= sold.getFirst()),
                 "the gateway was asked for the refunds " + made);
@@ -188,9 +211,15 @@ record LegAudit(MarketOrder order, List<OperationRecord> operations, List<JsonNo
         require(
                 events.getLast().path("type").asString().equals("checkout." + status),
                 "its last event is " + events.getLast());
-        boolean hasRest = order.legs.stream()
-                .anyMatch(leg -> !isCaptured(leg)
-                        || order.shown(leg).path("capture").path("amount").asLong() < leg.amount());
+        require(!order.hasOneCapture() || of(OperationType.CAPTURE).count() <= 1, "it has several captures");
+        boolean hasRest = !(order.hasOneCapture() && anyCaptured)
+                && order.legs.stream()
+                        .anyMatch(leg -> !isCaptured(leg)
+                                || order.shown(leg)
+                                                .path("capture")
+                                                .path("amount")
+                                                .asLong()
+                                        < leg.amount());
         require(
                 of(OperationType.VOID).anyMatch(LegAudit::succeeded) == (wasAuthorized() && hasRest)
                         || (!wasAuthorized()

@@ -70,6 +70,10 @@ final class MarketOrder {
         return shown().path("per_leg").asBoolean(false);
     }
 
+    boolean hasOneCapture() {
+        return shown().has("one_capture");
+    }
+
     boolean isFinal() {
         return shown().has("finished_at");
     }
@@ -79,7 +83,8 @@ final class MarketOrder {
         return isFinal()
                 || (shown().has("hold_expires_at")
                         && shown().path("status").asString().equals("authorized")
-                        && legs.stream().noneMatch(leg -> status(leg).equals("capturing")));
+                        && (hasOneCapture()
+                                || legs.stream().noneMatch(leg -> status(leg).equals("capturing"))));
     }
 
     /** The answers to one of a leg's two calls. */

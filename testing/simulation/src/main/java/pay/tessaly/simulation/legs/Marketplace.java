@@ -67,7 +67,8 @@ public final class Marketplace implements Scenario {
         long createdMs = Instant.parse(
                         expiring.getFirst().shown().path("created_at").asString())
                 .toEpochMilli();
-        time.passMs(createdMs + 7 * 86_400_000L - time.between(5000, 9000) - Timeline.EPOCH_MS - time.nowMs());
+        long lifeMs = 7 * 86_400_000L - (world.gateway().hasOneCapture() ? 6 * 3_600_000L : 0);
+        time.passMs(createdMs + lifeMs - time.between(5000, 9000) - Timeline.EPOCH_MS - time.nowMs());
         world.machines().forEach(Machine::start);
         await(world::isReady, "the cluster didn't come back");
         time.repeat(250, world::isFaulty, () -> {

@@ -186,10 +186,13 @@ final class Sellers {
                         shown));
     }
 
-    /** Returns whether the capture is of a leg that ends alone and has no refund. If so, it will never get one. */
+    /** Returns whether the capture is of legs that end one by one and have no refund. If so, they will never get one. */
     boolean forgoRefunds(OperationRecord capture) {
-        return orders.stream().anyMatch(order -> order.id.equals(capture.checkout()) && order.isPerLeg())
-                && !refunded.computeIfAbsent(capture.checkout() + ' ' + capture.seller(), _ -> false);
+        return orders.stream()
+                .filter(order -> order.id.equals(capture.checkout()) && order.isPerLeg())
+                .anyMatch(order -> order.legs.stream()
+                        .filter(leg -> capture.seller() == null || leg.seller().equals(capture.seller()))
+                        .noneMatch(leg -> refunded.computeIfAbsent(order.id + ' ' + leg.seller(), _ -> false)));
     }
 
     private void refund(MarketOrder order, Leg leg) {

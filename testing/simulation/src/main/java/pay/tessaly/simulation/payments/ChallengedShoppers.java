@@ -243,7 +243,7 @@ public final class ChallengedShoppers implements Scenario {
         long captures = count(done, OperationType.CAPTURE);
         long refunds = count(done, OperationType.REFUND);
         boolean moneyIsRight = outcome.equals("completed")
-                ? holds == 1 && captures == 2 && refunds == 0
+                ? holds == 1 && captures == (world.gateway().hasOneCapture() ? 1 : 2) && refunds == 0
                 : holds <= count(done, OperationType.VOID) && captures == refunds;
         Violation.unless(moneyIsRight && !(late && captures > 0), "the gateway has %s for %s", done, ending);
         boolean reasonIsRight = switch (outcome) {

@@ -4,8 +4,10 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -161,7 +163,7 @@ public final class LateFacts {
                 List<OperationRecord> family = all.stream()
                         .filter(each -> each.id().equals(capture.id()) || Objects.equals(each.parent(), capture.id()))
                         .toList();
-                String leg = capture.checkout() + ' ' + capture.seller();
+                String leg = capture.checkout() + ' ' + Objects.toString(capture.seller(), "");
                 long kept = family.stream()
                         .filter(each -> each.status() == OperationStatus.SUCCEEDED)
                         .mapToLong(LateFacts::net)
@@ -174,6 +176,9 @@ public final class LateFacts {
                 family.stream()
                         .filter(each -> each.type().isStartedByGateway() || failed.contains(each.id()))
                         .forEach(each -> causes.add(leg + ' ' + each.id()));
+                if (capture.seller() == null && !isCompensated(requireNonNull(capture.checkout()))) {
+                    kept = overRefundedOfLegs(capture, family);
+                }
                 if (kept < 0
                         || (kept > 0 && cameBack.contains(leg) && isCompensated(requireNonNull(capture.checkout())))) {
                     expected.add(leg + (kept < 0 ? " over_refunded " : " under_refunded ") + Math.abs(kept));
@@ -181,20 +186,76 @@ public final class LateFacts {
             }
         }
         List<String> found = new ArrayList<>();
+        Map<String, Long> keptOfOrders = new TreeMap<>();
         for (JsonNode each : breaks) {
-            String leg =
-                    each.path("checkout").asString() + ' ' + each.path("seller").asString();
+            boolean isShared = world.gateway().hasOneCapture();
+            String leg = each.path("checkout").asString()
+                    + ' '
+                    + (isShared ? "" : each.path("seller").asString());
             Violation.unless(
                     causes.contains(leg + ' ' + each.path("gateway_operation").asString()),
                     "a break doesn't name a late fact of its leg: %s",
                     each);
-            if (!each.path("resolution").asString("").equals("matched") || !cameBack.contains(leg)) {
+            boolean isMatched = each.path("resolution").asString("").equals("matched");
+            if (isShared) {
+                long amount = isMatched ? 0 : each.at("/gateway/amount").asLong();
+                keptOfOrders.merge(
+                        leg, each.path("cause").asString().equals("over_refunded") ? -amount : amount, Long::sum);
+            } else if (!isMatched || !cameBack.contains(leg)) {
                 found.add(leg + ' ' + each.path("cause").asString() + ' ' + each.at("/gateway/amount"));
             }
         }
+        keptOfOrders.values().removeIf(kept -> kept == 0);
+        keptOfOrders.forEach((order, kept) ->
+                found.add(order + (kept < 0 ? " over_refunded " : " under_refunded ") + Math.abs(kept)));
         expected.sort(null);
         found.sort(null);
         Violation.unless(found.equals(expected), "the legs' breaks should be %s, but are %s", expected, found);
+    }
+
+    /** The legs of a sold order with one capture each have their own break, by the shares that its late facts list. The sum is negative. */
+    private long overRefundedOfLegs(OperationRecord capture, List<OperationRecord> family) {
+        if (family.stream().noneMatch(each -> each.type().isStartedByGateway() || failed.contains(each.id()))) {
+            return 0;
+        }
+        String path = "/v1/checkouts/" + capture.checkout();
+        Map<String, Long> kept = new TreeMap<>();
+        world.client()
+                .get(path)
+                .path("legs")
+                .forEach(leg -> kept.put(
+                        leg.path("seller").asString(),
+                        failed.contains(capture.id()) ? 0 : leg.path("amount").asLong()));
+        List<JsonNode> listed = listed();
+        for (OperationRecord each : family) {
+            if (each.type() == OperationType.REFUND && each.status() == OperationStatus.SUCCEEDED) {
+                kept.merge(
+                        world.client()
+                                .get(path + "/refunds/" + each.refund())
+                                .path("seller")
+                                .asString(),
+                        -each.amount(),
+                        Long::sum);
+            } else if (each.type().isStartedByGateway()) {
+                JsonNode fact =
+                        listed.stream().filter(isOf(each.id())).findFirst().orElseThrow();
+                List<JsonNode> shares =
+                        fact.has("legs") ? fact.path("legs").valueStream().toList() : List.of(fact);
+                Violation.unless(
+                        shares.stream()
+                                        .mapToLong(share -> share.path("amount").asLong())
+                                        .sum()
+                                == each.amount(),
+                        "the shares of %s don't add up",
+                        fact);
+                shares.forEach(share -> kept.merge(
+                        share.path("seller").asString(),
+                        share.path("amount").asLong() * sign(each.type().label()),
+                        Long::sum));
+                time.count("late facts shared among legs", shares.size() > 1 ? 1 : 0);
+            }
+        }
+        return kept.values().stream().mapToLong(each -> Math.min(0, each)).sum();
     }
 
     /**
@@ -215,7 +276,7 @@ public final class LateFacts {
                             && data.path("id").equals(owed.path("checkout"));
                     if ((type.equals("chargeback.reversed") || (type.equals("refund.returned") && hasEnded))
                             && data.path("checkout").equals(owed.path("checkout"))
-                            && data.path("seller").equals(owed.path("seller"))) {
+                            && (data.has("legs") || data.path("seller").equals(owed.path("seller")))) {
                         cameBack += data.path("amount").asLong();
                     }
                 }

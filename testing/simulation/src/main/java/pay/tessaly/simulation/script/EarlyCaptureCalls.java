@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import pay.tessaly.engine.gateway.StatedProfile;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
@@ -167,7 +168,10 @@ public final class EarlyCaptureCalls implements Scenario {
     private void holdTurnsUpLater() {
         stopCommits(submit(CALM, 900));
         awaitEarlyCaptures(anyCaptureWeather());
-        world.gateway().intercept(request -> isSearch(request) ? NOTHING_FOUND : json(404, "{}"));
+        world.gateway()
+                .intercept(request -> isSearch(request)
+                        ? NOTHING_FOUND
+                        : request.target().equals(StatedProfile.PATH) ? null : json(404, "{}"));
         changeLeader();
         time.passMs(70_000);
         refuse(_ -> false);

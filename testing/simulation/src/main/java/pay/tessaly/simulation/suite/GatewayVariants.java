@@ -31,6 +31,9 @@ final class GatewayVariants {
 
     private static final Map<String, Integer> SECOND = Map.of("reconcile", 6, "carts", 1, "legs", 1, "lost-history", 1);
 
+    private static final Map<String, Integer> ONE_CAPTURE = Map.ofEntries(
+            Map.entry("early-captures", 4), Map.entry("legs", 4), Map.entry("resend", 2), Map.entry("warehouse", 2));
+
     private GatewayVariants() {}
 
     static Stream<Listed> of(List<Listed> plain) {
@@ -41,6 +44,11 @@ final class GatewayVariants {
                                 "stated-closing-",
                                 Map.of("faults", 6, "upgrade", 2),
                                 world -> world.gateway().showClosing()),
+                        variants(
+                                plain,
+                                "one-capture-",
+                                ONE_CAPTURE,
+                                world -> world.gateway().allowOneCapture()),
                         variants(plain, "long-ids-", LONG_IDS, GatewayVariants::lengthenIds),
                         variants(plain, "careless-feed-", Map.of("reconcile", 3), CarelessFeed::serve),
                         variants(plain, "emptied-feed-", Map.of("reconcile", 2), EmptiedFeed::serve),

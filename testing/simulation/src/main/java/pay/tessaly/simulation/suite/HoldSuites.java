@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.backup.RestoredLegs;
+import pay.tessaly.simulation.backup.RestoredOneCapture;
 import pay.tessaly.simulation.check.Fence;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.fault.Faults;
@@ -41,7 +42,15 @@ final class HoldSuites {
                                         .withKeyTtlMs(40_000)
                                         .withFaultyMs(2000),
                                 world -> List.of(new RestoredLegs(world))),
-                        1));
+                        1),
+                new Suites.Listed(
+                        new Suite(
+                                "restored-one-capture",
+                                time -> Shape.small(time).withShards(2, 2).withFaultyMs(2000),
+                                world -> List.of(new RestoredOneCapture(world)),
+                                FeatureLevel.LATEST,
+                                world -> world.gateway().allowOneCapture()),
+                        3));
     }
 
     private static Shape shape(Timeline time) {

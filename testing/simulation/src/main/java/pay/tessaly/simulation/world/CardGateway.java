@@ -167,6 +167,16 @@ public final class CardGateway implements Surroundings {
         world.watchGateway();
     }
 
+    /** It must come before the cluster reads its profile. */
+    public void allowOneCapture() {
+        state("{\"one_capture\": true}");
+        world.watchGateway();
+    }
+
+    public boolean hasOneCapture() {
+        return gateway.statement().oneCapture();
+    }
+
     boolean showsClosing() {
         return showsClosing;
     }

@@ -1,0 +1,181 @@
+package pay.tessaly.money.reconcile;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.money.checkout.ChargebackAllocation;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.LegDecisions;
+import pay.tessaly.money.checkout.LegShare;
+import pay.tessaly.money.checkout.LegTerms;
+import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.journal.Funding;
+import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.saga.GatewayCall;
+import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.OperationRef.Kind;
+import pay.tessaly.money.saga.Outcome.Result;
+import pay.tessaly.money.saga.Requester;
+import pay.tessaly.money.saga.Verdict;
+
+/** An order with one capture. Its leg a is for 3,000, b for 1,000, and a gift card pays all 500 of c. */
+class OneCaptureTest {
+    private static final List<Order.Leg> LEGS = List.of(
+            new Order.Leg("a", Split.whole(3000)),
+            new Order.Leg("b", Split.whole(1000)),
+            new Order.Leg("c", Split.whole(500), Funding.of("gift", 500)));
+
+    private ReconciledShop shop = held(false, LEGS);
+    private int ids;
+
+    private static ReconciledShop held(boolean manual, List<Order.Leg> legs) {
+        var submit = new CheckoutCommand.Submit("c", new Order("u", "USD", "tok", 900, manual, legs));
+        var shop = new ReconciledShop(FeatureLevel.LATEST, submit.withOneCapture());
+        shop.settle(Kind.AUTHORIZATION, "", Result.SUCCEEDED);
+        return shop;
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        # what happens after the sale                        | a    | b    | in suspense
+        dispute 2000                                         | 1500 | 500  | 0
+        refund a 2000, dispute 1000                          | 500  | 500  | 0
+        refund b 1000, dispute 3000                          | 0    | 0    | 0
+        refund b 600, dispute 4000                           | 0    | 0    | -600
+        asked b 600, dispute 4000, declined                  | 0    | 0    | 0
+        dispute 2000, refund b 500, win 2000                 | 3000 | 500  | 0
+        dispute 2000, refund b 500, win 1000                 | 2250 | 250  | 0
+        dispute 400, refund a 2700, dispute 500, win 500     | 0    | 900  | 0
+        dispute 400, refund a 2700, dispute 500, win 400     | 300  | 500  | 0
+        dispute 400, refund a 2700, dispute 500, win 900     | 300  | 1000 | 0
+        win 2000, dispute 2000                               | 3000 | 1000 | 0
+        refund a 1000, failure                               | 0    | 0    | -1000
+        """)
+    void lateFactsAreSharedAmongTheLegs(String story, long a, long b, long suspense) {
+        shop.settle(Kind.CAPTURE, "", Result.SUCCEEDED);
+        List.of(story.split(", ", -1)).forEach(event -> play(event.split(" ", -1)));
+        assertThat(List.of(
+                        balance("seller:a:payable"),
+                        balance("seller:b:payable"),
+                        balance("platform:suspense"),
+                        balance("platform:refunds_due")))
+                .containsExactly(a, b, suspense, 0L);
+    }
+
+    private void play(String[] words) {
+        switch (words[0]) {
+            case "dispute" -> tell(Movement.Type.CHARGEBACK, Long.parseLong(words[1]));
+            case "win" -> tell(Movement.Type.CHARGEBACK_REVERSAL, Long.parseLong(words[1]));
+            case "failure" -> shop.failLate(Kind.CAPTURE, "", 4000);
+            case "declined" -> shop.settle(Kind.REFUND, "r", Result.DECLINED);
+            default -> {
+                shop.apply(new CheckoutCommand.AskRefund("c", "r", words[1], Long.parseLong(words[2])));
+                if (words[0].equals("refund")) {
+                    shop.settle(Kind.REFUND, "r", Result.SUCCEEDED);
+                }
+            }
+        }
+    }
+
+    @Test
+    void aRefundIsCappedByItsLegAndNamesTheSharedCapture() {
+        assertThat(shop.settle(Kind.CAPTURE, "", Result.SUCCEEDED)).isEqualTo(4000);
+        shop.apply(new CheckoutCommand.AskRefund("c", "much", "b", 1001));
+        shop.apply(new CheckoutCommand.AskRefund("c", "all", "b", 1000));
+        assertThat(shop.openCalls())
+                .singleElement()
+                .extracting(GatewayCall::amount, GatewayCall::subject)
+                .containsExactly(1000L, "CAPTURE-");
+    }
+
+    @Test
+    void aCaptureThatWinsAgainstTheVoidIsRefundedOnceLessItsChargeback() {
+        shop.apply(new CheckoutCommand.Signal("c", CheckoutCommand.Action.CANCEL));
+        tell(Movement.Type.CHARGEBACK, 1001);
+        shop.settle(Kind.VOID, "", Result.SUCCEEDED);
+        shop.settle(Kind.CAPTURE, "", Result.SUCCEEDED);
+        assertThat(shop.settle(Kind.REVERSAL, "", Result.SUCCEEDED)).isEqualTo(2999);
+        assertThat(shop.checkout().phase()).isEqualTo(Checkout.Phase.COMPENSATED);
+        assertThat(shop.balances()).isEmpty();
+    }
+
+    @Test
+    void legsWaitForTheLastDecisionAndThenNeedNoVoid() {
+        shop = held(true, LEGS);
+        shop.apply(new CheckoutCommand.CaptureLeg("c", "a", new LegTerms(1200, 0, 0, "parcel")));
+        shop.apply(new CheckoutCommand.CaptureLeg("c", "c", LegTerms.WHOLE));
+        assertThat(shop.openCalls()).isEmpty();
+        assertThat(shop.balances()).isEmpty();
+        shop.apply(new CheckoutCommand.CancelLeg("c", "b"));
+        assertThat(shop.openCalls())
+                .singleElement()
+                .extracting(GatewayCall::reason)
+                .isEqualTo("legs:xc:0:0:parcel,c,w");
+        assertThat(shop.settle(Kind.CAPTURE, "", Result.SUCCEEDED)).isEqualTo(1200);
+        assertThat(shop.checkout().phase()).isEqualTo(Checkout.Phase.COMPLETED);
+        assertThat(List.of(balance("seller:a:payable"), balance("seller:b:payable"), balance("seller:c:payable")))
+                .containsExactly(1200L, 0L, 500L);
+    }
+
+    @Test
+    void aDeclinedCaptureFailsEveryShippedLegAlsoOneThatNeedsNoCard() {
+        shop = held(true, LEGS);
+        List.of("c", "b", "a")
+                .forEach(seller -> shop.apply(new CheckoutCommand.CaptureLeg("c", seller, LegTerms.WHOLE)));
+        shop.settle(Kind.CAPTURE, "", Result.DECLINED);
+        shop.settle(Kind.VOID, "", Result.SUCCEEDED);
+        assertThat(shop.checkout().reason()).isEqualTo(Checkout.Reason.CAPTURE_DECLINED);
+        assertThat(shop.balances()).isEmpty();
+    }
+
+    @Test
+    void theLongestTermsFitTheGatewaysMetadata() {
+        long third = Split.MAX_AMOUNT / 3;
+        List<Order.Leg> legs = IntStream.range(0, Order.MAX_LEGS)
+                .mapToObj(leg -> new Order.Leg("s" + leg, new Split(Split.MAX_AMOUNT, third, third)))
+                .toList();
+        shop = held(true, legs);
+        legs.forEach(leg -> shop.apply(new CheckoutCommand.CaptureLeg(
+                "c", leg.seller(), new LegTerms(Split.MAX_AMOUNT - 1, third, third, "p".repeat(64)))));
+        String label = shop.openCalls().getFirst().reason();
+        assertThat(label).hasSizeBetween(4500, 4700);
+        assertThat(LegDecisions.isLabelOf(shop.checkout().order(), label)).isTrue();
+    }
+
+    @Test
+    void eachShareOfAChargebackIsAllocatedByItself() {
+        shop.settle(Kind.CAPTURE, "", Result.SUCCEEDED);
+        tell(Movement.Type.CHARGEBACK, 2000);
+        assertThat(shop.reconciliation().lateFacts(0, 1).getFirst().legs())
+                .containsExactly(new LegShare("a", 1500), new LegShare("b", 500));
+        assertThat(shop.apply(allocation("b", 501))).isEqualTo(Verdict.EXCEEDS_CHARGEBACK);
+        shop.apply(allocation("b", 500));
+        shop.apply(allocation("a", 100));
+        assertThat(List.of(balance("seller:a:payable"), balance("seller:b:payable")))
+                .containsExactly(1600L, 1000L);
+        tell(Movement.Type.CHARGEBACK_REVERSAL, 2000);
+        assertThat(List.of(balance("seller:a:payable"), balance("seller:b:payable"), balance("platform:goodwill")))
+                .containsExactly(3000L, 1000L, 0L);
+    }
+
+    private static CheckoutCommand allocation(String seller, long amount) {
+        return new CheckoutCommand.Allocate(new ChargebackAllocation(
+                "c", seller, "fact-1", "USD", 2000, Split.whole(amount), Requester.UNKNOWN, 0, true));
+    }
+
+    private void tell(Movement.Type type, long amount) {
+        shop.reconcile(new ReconcileCommand.TakeBack(
+                new Movement("fact-" + ++ids, type, "USD", amount, "CAPTURE-"),
+                new OperationRef(Kind.CAPTURE, "c", "", 1)));
+    }
+
+    private long balance(String account) {
+        return shop.balances().getOrDefault(account, 0L);
+    }
+}
