@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.suite;
 
+import pay.tessaly.base.FeatureLevel;
 import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.simulation.fault.OvertakenCancel;
@@ -28,6 +29,7 @@ public final class NetworkSuites {
                                 world -> List.of(new OvertakenCancel(world))),
                         4),
                 new Listed(new Suite("cut-off", CutOffNodes::shape, world -> List.of(new CutOffNodes(world))), 20),
+                traced(),
                 census(3, 1000, 4, 1),
                 census(24, 125, 22, 1),
                 census(48, 125, 22, 0),
@@ -52,6 +54,11 @@ public final class NetworkSuites {
                         _ -> PacketCensus.shape(nodes),
                         world -> List.of(new PacketCensus(world, checkoutsANodePerS, maxPacketsACheckout))),
                 quickSeeds);
+    }
+
+    /** A trace's context travels in front of commands, and must change nothing that they do. */
+    private static Listed traced() {
+        return new Listed(new Suite("traced", Shape::small, Suites::standard, FeatureLevel.LATEST, world -> world.client().sampleTraces()), 20);
     }
 
     private static Listed failing(String name, FailingRelay.Failure failure) {

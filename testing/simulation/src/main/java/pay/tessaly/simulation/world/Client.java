@@ -2,6 +2,7 @@ package pay.tessaly.simulation.world;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Collections;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ public final class Client {
     private final Timeline time;
     private String era = "";
     private boolean claimsAllAreNew;
+    private boolean samples;
     /** By path, the era of each payment's first attempt. */
     private final Map<String, String> firstSentIn = new HashMap<>();
 
@@ -43,6 +45,15 @@ public final class Client {
     /** Its repeats now claim to be new, so that the rules behind that of the era are reached. */
     public void claimAllAreNew() {
         claimsAllAreNew = true;
+    }
+
+    /** Half of its requests now ask to be traced. */
+    public void sampleTraces() {
+        samples = true;
+    }
+
+    private String traceParent() {
+        return "00-%032x-%016x-0%d".formatted(time.nowUs() + 1, 1, time.chance(0.5) ? 1 : 0);
     }
 
     private String eraOf(String method, String target) {
@@ -82,7 +93,7 @@ public final class Client {
             String target,
             String json,
             Consumer<Reply> then) {
-        Headers headers = Headers.of(
+        List<String> fields = new ArrayList<>(List.of(
                 "authorization",
                 "Bearer " + key,
                 "content-type",
@@ -90,8 +101,11 @@ public final class Client {
                 "tpay-era",
                 eraOf(method, target),
                 VERSION_HEADER,
-                version);
-        Request request = new Request(method, target, headers, json.getBytes(UTF_8));
+                version));
+        if (samples) {
+            Collections.addAll(fields, "traceparent", traceParent());
+        }
+        Request request = new Request(method, target, Headers.of(fields.toArray(String[]::new)), json.getBytes(UTF_8));
         long sentUs = time.nowUs();
         time.trace(() -> "a client calls " + machine + ": " + describe(request));
         world.exchange(machine::handle, request, TIMEOUT_MS, response -> {
