@@ -65,3 +65,18 @@ A budget of CPU time at the leader would also bound what readers at many nodes t
 
 **Not measured.** The ledger's summary reads two stored standings on each shard, so the number of entries shouldn't matter to it. But this history spans minutes, and a period with entries from before 0.5 is summed by reading them.
 The overview's slowest answer took a second in both runs, which we didn't look into.
+
+## The commands
+
+A short command is the slowest call of all, since it starts a JVM. These are medians and ranges of seven runs of each build in turn, in seconds, against `tpay up` on a busy shared machine.
+
+| Command | Before | After | CPU before | CPU after |
+| --- | --- | --- | --- | --- |
+| `balance` | 1.44 (1.25 to 1.93) | 0.89 (0.75 to 1.37) | 1.67 | 1.41 |
+| `checkout get` | 1.38 (1.34 to 2.12) | 0.96 (0.81 to 1.42) | 1.74 | 1.63 |
+| `cluster status` | 1.44 (1.23 to 1.91) | 0.97 (0.84 to 1.23) | 1.73 | 1.57 |
+| `keys list` | 1.41 (1.17 to 1.77) | 0.99 (0.80 to 1.30) | 1.76 | 1.55 |
+
+Two things changed, and weren't timed apart. Checking an IPv4 address had loaded Netty, and so Logback and an XML parser. And the HTTP client is now shut down before the exit, where the JVM had waited for its thread.
+
+What is left is loading picocli, TLS and Jackson. An ahead-of-time cache for commands took 35 to 45% off their CPU in single runs before these changes. It wasn't built, since `train` would have to run commands against a cluster.

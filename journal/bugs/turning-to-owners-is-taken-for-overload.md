@@ -10,6 +10,7 @@ The queue took that for overload, and in overload it admits only a quarter more 
 
 **Fix.** `OwnerRouting` notices when the led shards get far more than an even share. The node's whole pace is then divided among them, and each other queue keeps an even share, for the calls that come when its owner fails.
 Under clients that call any node, nothing changes.
+In the same run after the fix, nothing was refused. Its added time says little (3,240 ms at p99), since the simulated gateway lacked CPU: that hop took 1,688 ms of the slowest checkouts' 2,488. These are single runs on a busy machine.
 
 Dividing the pace by each queue's share of the requests was rejected unmeasured: a slow shard's refused clients come again, and would raise its share and so its wait.
 

@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.stream.Stream;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.CpuSet;
+import pay.tessaly.cli.remote.NodeAccess;
 import pay.tessaly.cli.remote.Output;
 import pay.tessaly.http.Hosts;
 import pay.tessaly.http.Proxies;
@@ -52,6 +53,7 @@ public final class Main {
             System.err.println("tpay: " + lost.getMessage());
             status = lost.exitStatus();
         }
+        NodeAccess.closeAll();
         System.exit(status);
     }
 

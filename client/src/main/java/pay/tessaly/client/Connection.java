@@ -310,4 +310,9 @@ public final class Connection implements AutoCloseable {
     public void close() {
         http.close();
     }
+
+    /** Unlike {@link #close}, it waits for no call. Those that are under way fail, with their outcomes unknown. */
+    public void closeNow() {
+        http.shutdownNow();
+    }
 }

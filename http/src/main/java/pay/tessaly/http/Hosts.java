@@ -14,6 +14,9 @@ public final class Hosts {
     private static final int MAX_NAME_CHARS = 253;
     private static final Pattern NAME = Pattern.compile("[\\w-]{1,63}(\\.[\\w-]{1,63})*\\.?");
 
+    /** Netty can check this too, but its first use starts the logging, which is a quarter of a short command's work. */
+    private static final Pattern IPV4 = Pattern.compile("((25[0-5]|2[0-4][0-9]|[01]?[0-9]?[0-9])(\\.(?!$)|$)){4}");
+
     /** The JDK has IDNA of 2003, which turns a name with one of these into another owner's. */
     private static final Pattern CHANGED_IN_2008 = Pattern.compile("[\u00df\u1e9e\u03c2\u200c\u200d]");
 
@@ -46,7 +49,7 @@ public final class Hosts {
         }
         require(withoutRoot(ascii).length() <= MAX_NAME_CHARS, "has a host name of over 253 characters");
         require(NAME.matcher(ascii).matches(), "has a host name with a sign other than a dot, dash or underscore");
-        require(!ascii.matches("[0-9.]+") || NetUtil.isValidIpV4Address(ascii), "has a wrong IPv4 address");
+        require(!ascii.matches("[0-9.]+") || IPV4.matcher(ascii).matches(), "has a wrong IPv4 address");
         return ascii;
     }
 

@@ -121,6 +121,12 @@ public final class AdminClient {
         }
     }
 
+    /** Ends all calls that are under way. A later call connects again. */
+    public static void closeAll() {
+        CLIENTS.values().forEach(HttpClient::shutdownNow);
+        CLIENTS.clear();
+    }
+
     private static HttpClient http() {
         try {
             return CLIENTS.computeIfAbsent(

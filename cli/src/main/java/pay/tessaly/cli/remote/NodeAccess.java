@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.AdminClient;
@@ -25,6 +26,8 @@ public final class NodeAccess {
     /** Enough for a node to restart, or for a shard to elect a leader. */
     private static final Retries RETRIES = Retries.DEFAULT.withDeadline(Duration.ofSeconds(20));
 
+    private static final List<Connection> OPENED = new CopyOnWriteArrayList<>();
+
     @Option(
             names = "--url",
             paramLabel = "URL[,URL]",
@@ -40,10 +43,17 @@ public final class NodeAccess {
             Destination destination = destination();
             Connection connection = new Connection(destination.urls(), destination.key(), RETRIES)
                     .actingFor(variable("TPAY_ACTOR").orElse(""));
+            OPENED.add(connection);
             return new Remote(connection);
         } catch (IllegalArgumentException e) {
             throw CommandFailure.misuse(String.valueOf(e.getMessage()));
         }
+    }
+
+    /** For the end of a command. The JVM would wait 300 ms at its exit for the thread of any HTTP client that is still open. */
+    public static void closeAll() {
+        OPENED.forEach(Connection::closeNow);
+        AdminClient.closeAll();
     }
 
     /** For a command that is about the one node that it calls, or that paces its own attempts. */

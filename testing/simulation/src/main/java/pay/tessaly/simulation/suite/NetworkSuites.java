@@ -1,8 +1,8 @@
 package pay.tessaly.simulation.suite;
 
-import pay.tessaly.base.FeatureLevel;
 import java.util.List;
 import java.util.stream.Stream;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.fault.OvertakenCancel;
 import pay.tessaly.simulation.fuzz.BadPackets;
 import pay.tessaly.simulation.network.CutOffNodes;
@@ -58,7 +58,14 @@ public final class NetworkSuites {
 
     /** A trace's context travels in front of commands, and must change nothing that they do. */
     private static Listed traced() {
-        return new Listed(new Suite("traced", Shape::small, Suites::standard, FeatureLevel.LATEST, world -> world.client().sampleTraces()), 20);
+        return new Listed(
+                new Suite(
+                        "traced",
+                        Shape::small,
+                        Suites::standard,
+                        FeatureLevel.LATEST,
+                        world -> world.client().sampleTraces()),
+                20);
     }
 
     private static Listed failing(String name, FailingRelay.Failure failure) {
