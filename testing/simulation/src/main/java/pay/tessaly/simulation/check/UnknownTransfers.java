@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import pay.tessaly.engine.gateway.HttpGateway;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.recovery.Era;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
@@ -47,6 +48,7 @@ public final class UnknownTransfers implements CardGateway.Exchanges {
     private final Set<String> spoiled = new HashSet<>();
     private final Set<String> settled = new HashSet<>();
 
+    private final Set<String> closedKeys = new HashSet<>();
     private long nextLookMs;
 
     private UnknownTransfers(World world, CardGateway gateway) {
@@ -67,7 +69,7 @@ public final class UnknownTransfers implements CardGateway.Exchanges {
     public void asked(Machine caller, Request request) {
         if (request.target().startsWith(SEARCH)) {
             onSearch(request.target().substring(SEARCH.length()));
-        } else if (isTransfer(request) && !world.closesKeys()) {
+        } else if (isTransfer(request)) {
             firstSentUs.putIfAbsent(referenceOf(request), gateway.nowUs());
             checkKey(caller, request);
         }
@@ -94,6 +96,7 @@ public final class UnknownTransfers implements CardGateway.Exchanges {
         FirstCopy first = mayHaveRun.get(reference);
         // A second reversal of a whole capture is declined, and a restored cluster can't know what the lost one sent.
         if (first == null
+                || closedKeys.contains(first.key)
                 || kindOf(reference).equals("x")
                 || !Arrays.equals(first.body, request.body())
                 || wasRestored()) {
@@ -114,9 +117,14 @@ public final class UnknownTransfers implements CardGateway.Exchanges {
 
     @Override
     public void answered(Machine caller, Request request, Response response) {
-        if (isTransfer(request) && (response.status() == 0 || response.status() == 500)) {
+        if (request.target().equals(HttpGateway.CLOSE_PATH) && response.status() == 200) {
+            closedKeys.add(Json.MAPPER.readTree(request.body()).path("key").asString());
+        } else if (isTransfer(request) && (response.status() == 0 || response.status() == 500)) {
             String reference = referenceOf(request);
-            mayHaveRun.putIfAbsent(reference, new FirstCopy(keyOf(request), request.body(), time.nowMs()));
+            mayHaveRun.merge(
+                    reference,
+                    new FirstCopy(keyOf(request), request.body(), time.nowMs()),
+                    (earlier, later) -> closedKeys.contains(earlier.key) ? later : earlier);
             if (response.status() == 500) {
                 spoiled.add(reference);
             }

@@ -69,14 +69,16 @@ class StatedClosingTest extends DoubtWorld {
 
     @ParameterizedTest
     @CsvSource({"404, drop_request", "404, error_500_before", "422, drop_request", "422, error_500_before"})
-    void aPayoutWhoseClosingsAreRefusedIsNeverMadeTwice(int refusal, String fault) {
+    void aPayoutWhoseClosingsAreRefusedAwaitsAnOperator(int refusal, String fault) {
         answer(request -> request.target().equals(HttpGateway.CLOSE_PATH), json(refusal, "{}"));
 
         in('"' + fault + "\": 1", this::payOut);
         time.passMs(59_000);
 
-        assertThat(made(OperationType.PAYOUT)).hasSize(status(PAYOUT).equals("paid") ? 1 : 0);
-        assertThat(status(PAYOUT)).isNotEqualTo("failed");
+        assertThat(status(PAYOUT)).isEqualTo("pending");
+        assertThat(made(OperationType.PAYOUT)).isEmpty();
+        assertThat(world.client().get("/v1/stuck-transfers?for_s=0").findValuesAsString("cause"))
+                .containsExactly("needs_operator");
     }
 
     @Test
