@@ -1,5 +1,6 @@
 package pay.tessaly.cluster;
 
+import pay.tessaly.cluster.host.ReactorRoles;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -73,6 +74,7 @@ public final class Node {
     private final Network network;
     private final Disk disk;
     private final Supplier<Executor> workers;
+    private final ReactorRoles roles;
     private final View view = new View();
     private final List<Reactor> reactors = new ArrayList<>();
     private final List<Relay> relays = new ArrayList<>();
@@ -105,6 +107,7 @@ public final class Node {
         self = config.self();
         network = host.network();
         workers = host.workers();
+        roles = new ReactorRoles(host.loops().size());
         disk = host.disk();
         lastTime = new LastTime(host.disk(), host.workers().get());
         Loop system = host.loops().getFirst();
@@ -230,12 +233,12 @@ public final class Node {
                 .filter(other -> other.id() != Shard.DIRECTORY_ID
                         && other.assignments().get(other.preferred()).node().equals(leader))
                 .count();
-        return Math.floorMod(before + leader.hashCode(), reactors.size());
+        return Math.floorMod(before + leader.hashCode(), roles.pairs());
     }
 
     /** Leaders cost far more than followers, so those of each kind are spread first. */
     private int emptiestReactor(Shard shard) {
-        long[] cost = new long[reactors.size()];
+        long[] cost = new long[roles.pairs()];
         reactorOfShard.forEach((id, reactor) -> {
             Shard other = view.placement().shard(id);
             if (other.involves(self.name()) && id != Shard.DIRECTORY_ID) {

@@ -198,20 +198,26 @@ public final class HttpClient implements AutoCloseable {
      * status 0 if no answer came. Timeouts are noticed up to 50 ms late.
      */
     public void send(Request request, long timeoutMs, Consumer<Response> onResponse) {
+        sendAfter(0, request, timeoutMs, onResponse);
+    }
+
+    /** Like {@link #send}, for a request that has waited elsewhere. That counts towards its timeout and {@link #UNWRITTEN_MS_MAX}. */
+    public void sendAfter(long waitedMs, Request request, long timeoutMs, Consumer<Response> onResponse) {
         if (!loop.inEventLoop()) {
             throw new IllegalStateException("A client may be used on its own event loop only");
         }
         long nowNs = System.nanoTime();
         sentAtNs = nowNs;
+        long decidedNs = nowNs - TimeUnit.MILLISECONDS.toNanos(waitedMs);
         var call = new Call(
-                nowNs + TimeUnit.MILLISECONDS.toNanos(Math.min(timeoutMs, Integer.MAX_VALUE)), guard, onResponse);
+                decidedNs + TimeUnit.MILLISECONDS.toNanos(Math.min(timeoutMs, Integer.MAX_VALUE)), guard, onResponse);
         ClientConnection connection = waiting.isEmpty() ? withRoom() : null;
         if (connection != null) {
             connection.begin(request, call);
         } else if (closed || waiting.size() >= WAITING_MAX) {
             loop.execute(() -> call.finish(Response.NOT_SENT));
         } else {
-            long writeByNs = Math.min(call.deadlineNs, nowNs + TimeUnit.MILLISECONDS.toNanos(purpose.unwrittenMsMax));
+            long writeByNs = Math.min(call.deadlineNs, decidedNs + TimeUnit.MILLISECONDS.toNanos(purpose.unwrittenMsMax));
             waiting.add(new Waiting(request, call, writeByNs));
             grow(nowNs);
             scheduleSweep();

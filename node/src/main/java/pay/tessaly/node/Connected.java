@@ -15,6 +15,11 @@ public record Connected(HttpClient client) implements Receiver, HttpGateway.Endp
     }
 
     @Override
+    public void sendAfter(long waitedMs, Request request, long timeoutMs, Consumer<Response> then) {
+        client.sendAfter(waitedMs, request, timeoutMs, then);
+    }
+
+    @Override
     public void close() {
         client.close();
     }

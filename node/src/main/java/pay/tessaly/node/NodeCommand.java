@@ -1,5 +1,7 @@
 package pay.tessaly.node;
 
+import java.util.stream.Stream;
+import pay.tessaly.cluster.host.ReactorRoles;
 import com.sun.management.OperatingSystemMXBean;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -93,9 +95,11 @@ public abstract class NodeCommand implements Callable<Integer> {
         ReloadingSslContext accepting = peers == null ? null : peers.forAcceptingPeers();
         PeerNetwork.Tls peerTls =
                 peers == null || accepting == null ? null : new PeerNetwork.Tls(accepting, peers.forDiallingPeers());
-        EventLoopGroup group = ReactorIo.newLoops(options.loops);
+        ReactorRoles roles = ReactorRoles.ofCores(options.loops);
+        EventLoopGroup group = ReactorIo.newLoops("reactor", roles.pairs());
+        EventLoopGroup fronts = roles.count() == 1 ? group : ReactorIo.newLoops("reactor-front", roles.pairs());
         List<EventLoop> loops = new ArrayList<>();
-        group.forEach(loop -> loops.add((EventLoop) loop));
+        Stream.of(group, fronts).distinct().forEach(each -> each.forEach(loop -> loops.add((EventLoop) loop)));
         loops.forEach(loop -> loop.execute(Scheduling::wakePromptly));
         PeerNetwork network = new PeerNetwork(
                 loops, config.node().self().address(), NodeOptions.secret("TPAY_CLUSTER_SECRET"), peerTls);
@@ -124,12 +128,12 @@ public abstract class NodeCommand implements Callable<Integer> {
         acceptLossIfNamed(config.node().lossConsent(), host, server.node().view());
         View view = server.node().view();
         OpenFiles.OF_PROCESS.requireRoomForPeers(2
-                * options.loops
+                * roles.count()
                 * (view.hasPlacement() ? view.placement().members().size() : 0));
         network.limitStrangers(OpenFiles.OF_PROCESS.forStrangers());
         network.require(server.node()::requiredLevel);
         network.listen(group, listen, server.node()::receive);
-        HttpServer served = HttpServer.start(group, http, httpTls, loop -> server.handler(loops.indexOf(loop)));
+        HttpServer served = HttpServer.start(fronts, http, httpTls, loop -> server.handler(loops.indexOf(loop)));
         var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
         server.node().meterProcessBy(() -> system.getProcessCpuTime() / 1000);
         warmUp(server.node());

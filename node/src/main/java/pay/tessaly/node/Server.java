@@ -63,7 +63,8 @@ public final class Server {
             List<Route> sandbox) {
         this.config = config;
 
-        this.receivers = receivers;
+        var fronts = new Fronts(host.loops());
+        this.receivers = fronts.webhooks(receivers);
         feedSorter = host.workers().get();
 
         meters = new NodeMeters(host);
@@ -72,7 +73,7 @@ public final class Server {
                 .cutBy(new CutPlan(
                         CutOrder::of,
                         (placement, ageMs) -> new Instruction.Cut(BarrierQuery.bookmark(placement, ageMs))));
-        gateways = new NodeGateways(config, dialer, node, meters, feedSorter);
+        gateways = new NodeGateways(config, fronts.gateways(dialer), node, meters, feedSorter);
         gateways.start();
         new LossPause(
                         node.reactors().getFirst(),

@@ -31,7 +31,7 @@ final class Rehearsal {
         long startNs = System.nanoTime();
         var threads = new ScratchThreads("rehearsal");
         var sold = new AtomicInteger();
-        EventLoopGroup group = ReactorIo.newLoops(1);
+        EventLoopGroup group = ReactorIo.newLoops("rehearsal", 1);
         // The loop's thread starts on first use, and so from this one.
         Thread setUp = threads.start(() -> {
             var cluster = new ScratchCluster(group, ScratchSale.WEATHER);

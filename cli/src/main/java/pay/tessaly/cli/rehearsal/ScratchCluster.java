@@ -1,5 +1,6 @@
 package pay.tessaly.cli.rehearsal;
 
+import pay.tessaly.cluster.host.Loop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.unix.DomainSocketAddress;
@@ -53,6 +54,9 @@ final class ScratchCluster {
     private final Secrets secrets = Secrets.fresh();
     private final EventLoopGroup group;
     private final EventLoop loop;
+    /** Each node has it twice, so that calls cross to a front reactor as they do on a real one. */
+    private final Loop reactor;
+
     private final DomainSocketAddress gateway;
     private final List<Node> nodes = new ArrayList<>();
     private final List<DomainSocketAddress> apis = new ArrayList<>();
@@ -62,6 +66,7 @@ final class ScratchCluster {
     ScratchCluster(EventLoopGroup group, Weather weather) {
         this.group = group;
         loop = group.next();
+        reactor = new NettyLoop(loop);
         var surroundings = new WithoutCallbacks(loop);
         var simulator = new SimulatedGateway(secrets.gatewayKey(), secrets.webhookSecret(), 1, 1);
         simulator.schedule(Schedule.steady(weather), surroundings.nowUs());
@@ -75,7 +80,7 @@ final class ScratchCluster {
                         throw new IllegalStateException("a rehearsal has no webhooks");
                     });
             nodes.add(server.node());
-            apis.add(serve(server.handler(0)));
+            apis.add(serve(server.handler(1)));
         }
         nodes.forEach(Node::start);
     }
@@ -107,7 +112,7 @@ final class ScratchCluster {
 
     private Host host(String name) {
         return new Host(
-                List.of(new NettyLoop(loop)),
+                List.of(reactor, reactor),
                 (_, address, packet) -> carry(name, NAMES.indexOf(address), packet),
                 new HeapDisk(),
                 Workers.prompt("scratch-log"),

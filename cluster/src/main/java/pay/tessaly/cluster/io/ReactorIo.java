@@ -37,8 +37,8 @@ public final class ReactorIo implements IoHandler {
         peers = EpollIoHandler.newFactory().newHandler(loop);
     }
 
-    public static EventLoopGroup newLoops(int count) {
-        return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory("reactor"), ReactorIo::new);
+    public static EventLoopGroup newLoops(String name, int count) {
+        return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory(name), ReactorIo::new);
     }
 
     /** The channel, which must not have started to read, will never be held. */

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class ReactorIoTest {
-    private final EventLoopGroup loops = ReactorIo.newLoops(1);
+    private final EventLoopGroup loops = ReactorIo.newLoops("reactor", 1);
     private final BlockingQueue<Integer> arrivals = new LinkedBlockingQueue<>();
 
     @AfterEach

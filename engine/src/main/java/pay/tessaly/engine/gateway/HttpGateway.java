@@ -1,5 +1,6 @@
 package pay.tessaly.engine.gateway;
 
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
@@ -52,11 +53,22 @@ public final class HttpGateway implements Gateway {
     public interface Endpoint {
         void send(Request request, long timeoutMs, Consumer<Response> then);
 
+        /** For a request that has waited so long already, which counts towards each of its time limits. */
+        default void sendAfter(long waitedMs, Request request, long timeoutMs, Consumer<Response> then) {
+            send(request, timeoutMs - waitedMs, then);
+        }
+
         /** The gateway has answered 401, or has said that the key leads to another account. */
         default void keyRefused() {}
 
         /** No more requests will come. */
         default void close() {}
+    }
+
+    /** A callback that can parse its answer on the socket's thread, before it is given that answer on its own. */
+    public interface AheadReader extends Consumer<Response> {
+        /** It throws nothing, and touches nothing but itself. */
+        void readAhead(Response response);
     }
 
     private final Endpoint endpoint;
@@ -131,10 +143,11 @@ public final class HttpGateway implements Gateway {
     }
 
     /** All that a call keeps here while the gateway works. It is one object, since the collector pauses for each. */
-    private final class Sent implements Consumer<Response> {
+    private final class Sent implements AheadReader {
         private final OperationRef.Kind kind;
         private final long expected;
         private final Consumer<GatewayResult> then;
+        private @Nullable GatewayResult readEarlier;
 
         Sent(OperationRef.Kind kind, long expected, Consumer<GatewayResult> then) {
             this.kind = kind;
@@ -144,7 +157,17 @@ public final class HttpGateway implements Gateway {
 
         @Override
         public void accept(Response response) {
-            take(kind, Purpose.CREATE, response, this::read, then);
+            GatewayResult result = readEarlier;
+            take(kind, Purpose.CREATE, response, result == null ? this::read : _ -> result, then);
+        }
+
+        @Override
+        public void readAhead(Response response) {
+            try {
+                readEarlier = response.status() == 200 ? read(response.body()) : null;
+            } catch (RuntimeException _) {
+                // It is read again inside the bulkhead, where the fault is reported.
+            }
         }
 
         private GatewayResult read(byte[] body) {

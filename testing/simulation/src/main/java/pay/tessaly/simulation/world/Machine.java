@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.world;
 
+import pay.tessaly.cluster.host.ReactorRoles;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -146,7 +147,7 @@ public final class Machine {
         long originMs = time.random().nextLong(-1L << 40, 1L << 40);
         loops.clear();
         workers.clear();
-        for (int reactor = 0; reactor < member.cores(); reactor++) {
+        for (int reactor = 0; reactor < ReactorRoles.ofCores(member.cores()).count(); reactor++) {
             loops.add(new SimulatedLoop(started.newStrand(false), originMs));
         }
         logWriter = started.newStrand(true);
@@ -379,7 +380,7 @@ public final class Machine {
 
     void handle(Request request, Consumer<Response> respond) {
         if (isUp()) {
-            int reactor = time.random().nextInt(loops.size());
+            int reactor = new ReactorRoles(loops.size()).frontOf(time.random().nextInt(loops.size()));
             Handler handler = handlers.computeIfAbsent(reactor, requireNonNull(server)::handler);
             deliverHttp(loops.get(reactor), () -> handler.handle(request, respond));
         } else {

@@ -1,0 +1,77 @@
+package pay.tessaly.node;
+
+import pay.tessaly.backoffice.events.Receiver;
+import pay.tessaly.engine.gateway.GatewayLinks;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import pay.tessaly.cluster.host.Crossing;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.host.ReactorRoles;
+import pay.tessaly.engine.gateway.HttpGateway;
+import pay.tessaly.http.HttpClient;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+
+/** Gives shard reactors HTTP clients whose sockets are on their {@linkplain ReactorRoles front reactors}. Requests and answers cross in batches. */
+final class Fronts {
+    private record Way(Loop home, Loop front, Crossing out, Crossing back) {
+        Way(Loop home, Loop front) {
+            this(home, front, new Crossing(home, front), new Crossing(front, home));
+        }
+    }
+
+    private final ReactorRoles roles;
+    private final List<Way> ways;
+
+    Fronts(List<Loop> loops) {
+        roles = new ReactorRoles(loops.size());
+        ways = IntStream.range(0, roles.firstFront())
+                .mapToObj(reactor -> new Way(loops.get(reactor), loops.get(roles.frontOf(reactor))))
+                .toList();
+    }
+
+    GatewayLinks.Dialer gateways(GatewayLinks.Dialer direct) {
+        return (reactor, url) -> {
+            HttpGateway.Endpoint client = direct.dial(roles.frontOf(reactor), url);
+            return reactor < ways.size() ? new Across(ways.get(reactor), client, client::close) : client;
+        };
+    }
+
+    Receiver.Factory webhooks(Receiver.Factory direct) {
+        return (reactor, origin) -> {
+            Receiver client = direct.open(roles.frontOf(reactor), origin);
+            return reactor < ways.size() ? new Across(ways.get(reactor), client::send, client::close) : client;
+        };
+    }
+
+    private record Across(Way way, HttpGateway.Endpoint client, Runnable closing) implements HttpGateway.Endpoint, Receiver {
+        @Override
+        public void send(Request request, long timeoutMs, Consumer<Response> then) {
+            long decidedMs = way.home.recentMs();
+            way.out.execute(() -> leave(request, timeoutMs, way.front.nowMs() - decidedMs, then));
+        }
+
+        /** The crossing counts as a wait for a connection. A call that left later than its leader reckons could pay twice. */
+        private void leave(Request request, long timeoutMs, long waitedMs, Consumer<Response> then) {
+            Consumer<Response> answer = response -> answer(response, then);
+            if (waitedMs >= Math.min(timeoutMs, HttpClient.UNWRITTEN_MS_MAX)) {
+                answer.accept(Response.NOT_SENT);
+            } else {
+                client.sendAfter(waitedMs, request, timeoutMs, answer);
+            }
+        }
+
+        private void answer(Response response, Consumer<Response> then) {
+            if (then instanceof HttpGateway.AheadReader reader) {
+                reader.readAhead(response);
+            }
+            way.back.execute(() -> then.accept(response));
+        }
+
+        @Override
+        public void close() {
+            way.out.execute(closing);
+        }
+    }
+}
