@@ -119,7 +119,7 @@ public final class Node {
                     new MessageBatcher(loop, view, (address, packet) -> send(index, address, packet));
             Relay relay = new Relay(index, loop, messageBatcher, view, owner);
             Router router = new Router(index, loop, messageBatcher, relay, view);
-            Reactor reactor = new Reactor(index, loop, messageBatcher, router, view);
+            Reactor reactor = new Reactor(index, loop, messageBatcher, router, view, host.background().get());
             relays.add(relay);
             reactors.add(reactor);
             heartbeatBatchers.add(new HeartbeatBatcher(reactor));
@@ -412,6 +412,11 @@ public final class Node {
     /** Null if this node has no loaded replica of the shard. The replica's reactor must not run meanwhile. */
     public @Nullable Inspection inspect(int shard) {
         return replicas.get(reactorOfShard.getOrDefault(shard, 0)).inspect(shard);
+    }
+
+    /** See {@link Replicas#applyLagMs}. Called on that reactor. */
+    public long applyLagMs(Reactor reactor) {
+        return replicas.get(reactor.index()).applyLagMs();
     }
 
     public Member self() {

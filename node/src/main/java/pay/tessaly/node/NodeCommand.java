@@ -109,6 +109,7 @@ public abstract class NodeCommand implements Callable<Integer> {
                 new FileDisk(options.data),
                 Workers.prompt("log"),
                 () -> Workers.yielding("shard"),
+                () -> Workers.yielding("background"),
                 new Archives(ArchiveKey.fromEnvironment(NodeOptions::secret), options.data));
         Server server = new Server(
                 config,

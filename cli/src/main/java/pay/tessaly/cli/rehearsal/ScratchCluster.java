@@ -117,6 +117,7 @@ final class ScratchCluster {
                 new HeapDisk(),
                 Workers.prompt("scratch-log"),
                 () -> Workers.prompt("scratch-shard"),
+                () -> Workers.prompt("scratch-background"),
                 _ -> {
                     throw new IllegalStateException("a rehearsal has no archive");
                 });

@@ -2,7 +2,6 @@ package pay.tessaly.cluster.host;
 
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,69 +64,13 @@ public final class Bulkhead implements Executor {
 
     /** The reactor's loop, with each task run by {@link #execute}. */
     public Loop loop() {
-        return new Inside();
+        return new GuardedLoop(loop, this);
     }
 
     private void log(String message, Throwable bug) {
         if (loop.nowMs() >= nextLogMs) {
             nextLogMs = loop.nowMs() + LOG_EVERY_MS;
             LOG.error(message, bug);
-        }
-    }
-
-    private final class Inside implements Loop {
-        @Override
-        public void execute(Runnable task) {
-            loop.execute(guarded(task));
-        }
-
-        @Override
-        public void schedule(long delayMs, Runnable task) {
-            loop.schedule(delayMs, guarded(task));
-        }
-
-        @Override
-        public void every(long periodMs, Runnable task) {
-            loop.every(periodMs, guarded(task));
-        }
-
-        private Runnable guarded(Runnable task) {
-            return () -> Bulkhead.this.execute(task);
-        }
-
-        @Override
-        public long nowMs() {
-            return loop.nowMs();
-        }
-
-        @Override
-        public long wallMs() {
-            return loop.wallMs();
-        }
-
-        @Override
-        public long mostMsSince(long thenWallMs) {
-            return loop.mostMsSince(thenWallMs);
-        }
-
-        @Override
-        public long nowUs() {
-            return loop.nowUs();
-        }
-
-        @Override
-        public long recentMs() {
-            return loop.recentMs();
-        }
-
-        @Override
-        public long cpuUs() {
-            return loop.cpuUs();
-        }
-
-        @Override
-        public RandomGenerator random() {
-            return loop.random();
         }
     }
 }

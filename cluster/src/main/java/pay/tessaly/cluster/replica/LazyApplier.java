@@ -1,111 +1,232 @@
 package pay.tessaly.cluster.replica;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.cluster.route.Tick;
+import pay.tessaly.base.ShardHistory;
+import pay.tessaly.cluster.host.CorruptException;
+import pay.tessaly.cluster.host.Custody;
 import pay.tessaly.cluster.statemachine.StateMachine;
 
 /**
- * A replica's state machine, and the committed batches that it has yet to be given. Nobody waits for a follower to
- * apply, so it saves up many rounds. Applied one by one, each finds the processor's caches cold and costs twice as much.
+ * A replica's state machine, and the committed batches that it has yet to be given. Nobody waits for a follower to apply, so it
+ * saves up many rounds, and {@linkplain Custody lends} the machine and its history to a background thread for them. The reactor
+ * applies only what that thread leaves for too long, which bounds what a new leader has to catch up on.
  *
  * <p>The lag can't be seen: the machine is reached only through {@link #current}, and whoever reads its history calls
  * that first. A crash loses nothing either, since the log is kept from the last checkpoint on, and a checkpoint's image
  * comes from {@link #write}.
+ *
+ * <p>A machine that has led is never lent, since late callbacks of that leader may read it. A copy is loaded from its image first.
  */
 final class LazyApplier implements Encodable {
-    /** A round's packets may have to wait for one step. It is smaller where the log's segments are tiny. */
+    /** The unit of the limits below. It is smaller where the log's segments are tiny. */
     private static final int STEP_BYTES = 8 << 10;
 
     private static final int LEAST_STEPS_A_LOG_SEGMENT = 16;
-
-    /** From so many on, they are taken in the reactor's spare time. */
-    private static final int STEPS_WORTH_TAKING = 8;
-
-    /** A new leader may have to take them all, in about 10 ms. */
-    private static final int MAX_WAITING_STEPS = 48;
-
-    /** A reactor that is behind takes so many at once, before it acknowledges the append that brought it to the limit. */
-    private static final int STEPS_WITHOUT_SPARE_TIME = 4;
+    private static final int LEAST_STEPS_OF_A_LOAN = 8;
+    /** The replica's ticks and the results of its disk work wait for a loan. */
+    private static final int MOST_STEPS_OF_A_LOAN = 24;
+    /** A new leader may have to take them all, in about 20 ms. */
+    private static final int MAX_WAITING_STEPS = 96;
+    /** A reactor takes so many itself, before it acknowledges the append that brought it to the limit. */
+    private static final int STEPS_AT_THE_LIMIT = 4;
 
     private static final int MAX_WAITING_TICKS = 5;
+    /** Leadership that comes back within this time costs no copy. */
+    private static final int TICKS_FROM_LEADING_TO_COPY = 50;
+
+    private static final long NEVER_LED = Long.MIN_VALUE;
+
+    /**
+     * What an applier needs of its replica.
+     *
+     * @param machines makes an empty state machine
+     * @param mayLend whether the history may leave the reactor now
+     */
+    record Site(
+            ShardHistory history,
+            Function<ShardHistory, StateMachine> machines,
+            Custody custody,
+            BooleanSupplier mayLend) {}
 
     @SuppressWarnings("ArrayRecordComponent")
-    private record Waiting(byte[] batch, long dueTick) {}
+    private record Waiting(byte[] batch, long addedTick) {}
 
-    private final StateMachine machine;
+    private final Site site;
     private final boolean mayLag;
     private final int stepBytes;
-    private final Consumer<BooleanSupplier> spareTime;
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+    private FencedHistory history;
+    private StateMachine machine;
+    /** Loads the copy that takes the machine's place. It comes before the next batch, on whichever thread that is. */
+    private @Nullable Runnable loading;
+    /** What stopped the background thread in the middle of a batch. */
+    private @Nullable CorruptException damage;
+
     private int waitingBytes;
     private long ticks;
-    private boolean awaitsSpareTime;
+    private long ledTick = NEVER_LED;
 
-    /** @param spareTime runs steps as {@link Tick#inSpareTime} does, for as long as this is its replica's machine */
-    LazyApplier(StateMachine machine, boolean mayLag, int logSegmentBytes, Consumer<BooleanSupplier> spareTime) {
-        this.spareTime = spareTime;
-        stepBytes = Math.clamp(logSegmentBytes / LEAST_STEPS_A_LOG_SEGMENT, 1, STEP_BYTES);
-        this.machine = machine;
+    /** @param image empty for a new replica */
+    LazyApplier(Site site, byte[] image, boolean mayLag, int logSegmentBytes) {
+        this.site = site;
         this.mayLag = mayLag;
+        stepBytes = Math.clamp(logSegmentBytes / LEAST_STEPS_A_LOG_SEGMENT, 1, STEP_BYTES);
+        history = new FencedHistory(site.history);
+        machine = site.machines.apply(history);
+        if (image.length > 0) {
+            load(machine, image);
+        }
     }
 
-    /** Only for what reads no state, and for an {@link Inspection}, which must not change when batches are applied. */
+    private static void load(StateMachine empty, byte[] image) {
+        CorruptException.haltOnFailure("load its image", () -> empty.load(new Decoder(image)));
+    }
+
+    /** Only while it isn't lent, for what needs no batch. An {@link Inspection} must not change when batches are applied. */
     StateMachine lagging() {
         return machine;
     }
 
     /** Takes a committed batch that nobody here waits for. */
     void add(byte[] batch) {
-        waiting.add(new Waiting(batch, ticks + MAX_WAITING_TICKS));
+        waiting.add(new Waiting(batch, ticks));
         waitingBytes += batch.length;
         if (!mayLag) {
             current();
-        } else if (waitingBytes >= MAX_WAITING_STEPS * stepBytes) {
-            apply(Math.max(batch.length, STEPS_WITHOUT_SPARE_TIME * stepBytes));
-        } else if (waitingBytes >= STEPS_WORTH_TAKING * stepBytes && !awaitsSpareTime) {
-            awaitsSpareTime = true;
-            spareTime.accept(this::step);
+            return;
+        }
+        if (waitingBytes >= MAX_WAITING_STEPS * stepBytes) {
+            int target = waitingBytes - Math.max(batch.length, STEPS_AT_THE_LIMIT * stepBytes);
+            applyWhile(() -> waitingBytes > target);
+        }
+        if (waitingBytes >= LEAST_STEPS_OF_A_LOAN * stepBytes
+                && (ledTick == NEVER_LED || ticks - ledTick >= TICKS_FROM_LEADING_TO_COPY)
+                && site.custody.mayLend()
+                && site.mayLend.getAsBoolean()
+                && damage == null) {
+            lend();
         }
     }
 
-    private boolean step() {
-        apply(stepBytes);
-        awaitsSpareTime = !waiting.isEmpty();
-        return awaitsSpareTime;
+    private void lend() {
+        if (ledTick != NEVER_LED) {
+            startCopy();
+        }
+        Loan loan = new Loan();
+        site.custody.lend(loan::step, loan::settle);
     }
 
-    /** It goes by the oldest batch. A busy follower may never run out of fresh ones, and has no time to take them all at once. */
-    void tick() {
+    private void startCopy() {
+        Encoder image = new Encoder();
+        CorruptException.haltOnFailure("write its image", () -> machine.write(image));
+        history.fence(site.custody);
+        history = new FencedHistory(site.history);
+        StateMachine copy = site.machines.apply(history);
+        ledTick = NEVER_LED;
+        loading = () -> {
+            load(copy, image.toBytes());
+            machine = copy;
+        };
+    }
+
+    private void finishCopy() {
+        Runnable due = loading;
+        loading = null;
+        if (due != null) {
+            due.run();
+        }
+    }
+
+    /** The oldest batches. They stay in the queue until the machine is back. */
+    private final class Loan {
+        private final List<byte[]> batches = new ArrayList<>();
+        private int applied;
+
+        Loan() {
+            int bytes = 0;
+            for (var each = waiting.iterator(); each.hasNext() && bytes < MOST_STEPS_OF_A_LOAN * stepBytes; ) {
+                batches.add(each.next().batch);
+                bytes += batches.getLast().length;
+            }
+        }
+
+        boolean step() {
+            try {
+                finishCopy();
+                Batch.apply(batches.get(applied++), machine, null);
+                return applied < batches.size();
+            } catch (CorruptException found) {
+                damage = found;
+                return false;
+            }
+        }
+
+        void settle() {
+            for (int left = applied; left > 0; left--) {
+                waitingBytes -= waiting.remove().batch.length;
+            }
+        }
+    }
+
+    /** It takes only what is overdue. A busy follower may never run out of fresh batches, and has no time for them all at once. */
+    void tick(boolean isLeading) {
         ticks++;
-        if (!waiting.isEmpty() && ticks >= waiting.element().dueTick) {
-            current();
+        if (isLeading && ledTick != NEVER_LED) {
+            ledTick = ticks;
         }
+        if (lagTicks() >= MAX_WAITING_TICKS) {
+            boolean isQuiet = waitingBytes < LEAST_STEPS_OF_A_LOAN * stepBytes;
+            applyWhile(() -> isQuiet || lagTicks() >= MAX_WAITING_TICKS);
+        }
+    }
+
+    /** For how many ticks the oldest batch has waited. */
+    long lagTicks() {
+        return waiting.isEmpty() ? 0 : ticks - waiting.element().addedTick;
     }
 
     /** The machine, with every batch applied. */
     StateMachine current() {
-        apply(Integer.MAX_VALUE);
+        applyWhile(() -> true);
         return machine;
     }
 
-    /** Applies whole batches, until they come to so many bytes. */
-    private void apply(int bytes) {
+    /** Like {@link #current}, for a replica that starts to lead. */
+    StateMachine toLead() {
+        ledTick = ticks;
+        return current();
+    }
+
+    /** Takes the machine back from any loan, and throws what that has met. */
+    void requireSound() {
+        site.custody.reclaim();
+        if (damage != null) {
+            throw damage;
+        }
+    }
+
+    private void applyWhile(BooleanSupplier isWanted) {
+        requireSound();
         boolean isSound = false;
         try {
-            for (int left = bytes; left > 0 && !waiting.isEmpty(); ) {
+            finishCopy();
+            while (!waiting.isEmpty() && isWanted.getAsBoolean()) {
                 byte[] batch = waiting.remove().batch;
                 waitingBytes -= batch.length;
-                left -= batch.length;
                 Batch.apply(batch, machine, null);
             }
             isSound = true;
         } finally {
             // Damage stops the replica in the middle of a batch, and no later one fits that state.
-            if (!isSound || waiting.isEmpty()) {
+            if (!isSound) {
                 waiting.clear();
                 waitingBytes = 0;
             }

@@ -1,10 +1,10 @@
 package pay.tessaly.cluster.replica;
 
+import pay.tessaly.cluster.host.Custody;
 import static java.util.Objects.requireNonNull;
 
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,6 +37,9 @@ final class Replica {
     private final Replicas.Shared shared;
     private final int id;
     private final Consumer<CorruptException> onCorrupt;
+    /** Of the state machine and the history, which a follower lends to a background thread. */
+    private final Custody custody;
+
     private final ShardStore store;
     private final Export export;
     private final HistoryRepair repair;
@@ -56,6 +59,7 @@ final class Replica {
     private long nextImportMs;
     private long nextScrubMs;
     private @Nullable Semaphore permit;
+    private boolean isStoreTickDue;
     private boolean copied;
     private boolean closed;
 
@@ -64,7 +68,8 @@ final class Replica {
         this.shared = shared;
         this.id = id;
         this.onCorrupt = onCorrupt;
-        store = shared.storage().open(id, reactor.loop(), onCorrupt);
+        custody = new Custody(reactor.loop(), reactor.background());
+        store = shared.storage().open(id, reactor.loop(), custody, onCorrupt);
         export = new Export(reactor, id, store, this::applyUpTo, () -> voter != null && voter.isSound());
         repair = new HistoryRepair(reactor, shared.node(), id, store);
         disposal = new Disposal(reactor, shared.node(), store.log());
@@ -83,29 +88,18 @@ final class Replica {
 
     private void onLoaded(byte[] image) {
         guarded(() -> {
-            StateMachine loaded = shared.stateMachines().create(reactor.forLeaders(), shard(), store.history());
-            if (image.length > 0) {
-                CorruptException.haltOnFailure("load its image", () -> loaded.load(new Decoder(image)));
-            }
-            while (store.log().nextWasCommitted()) {
-                Batch.apply(store.log().applyNext().batch(), loaded, null);
-            }
+            var site = new LazyApplier.Site(
+                    store.history(),
+                    history -> shared.stateMachines().create(reactor.forLeaders(), shard(), history),
+                    custody,
+                    () -> running == null);
             // A node hears of a new placement from its own copy of the directory.
-            stateMachine = new LazyApplier(
-                    loaded, id != Shard.DIRECTORY_ID, store.log().segmentBytes(), this::inSpareTime);
-            place();
-        });
-    }
-
-    private void inSpareTime(BooleanSupplier step) {
-        LazyApplier applier = stateMachine;
-        reactor.messageBatcher().tick().inSpareTime(() -> {
-            try {
-                return stateMachine == applier && step.getAsBoolean();
-            } catch (CorruptException damage) {
-                onCorrupt.accept(damage);
-                return false;
+            var loaded = new LazyApplier(site, image, id != Shard.DIRECTORY_ID, store.log().segmentBytes());
+            while (store.log().nextWasCommitted()) {
+                Batch.apply(store.log().applyNext().batch(), loaded.current(), null);
             }
+            stateMachine = loaded;
+            place();
         });
     }
 
@@ -193,13 +187,16 @@ final class Replica {
             endImport();
         }
         if (stateMachine != null) {
-            stateMachine.tick();
-            if (store.log().applied().index() >= tickedAtEntry + StateMachine.ENTRIES_A_TICK) {
-                tickedAtEntry = store.log().applied().index();
-                stateMachine.lagging().tick();
+            stateMachine.tick(voter != null && voter.isLeader());
+            if (!isStoreTickDue) {
+                isStoreTickDue = true;
+                custody.whenBack(() -> guarded(this::tickStore));
             }
-            store.tick(stateMachine);
-            evictor.tick(stateMachine::current);
+        }
+        if (closed) {
+            return;
+        }
+        if (stateMachine != null) {
             int replicaId = shard().replicaIdOf(shared.node());
             if (replicaId != Shard.NO_REPLICA_ID && (voter == null || heir.hasAnswer())) {
                 place();
@@ -211,18 +208,37 @@ final class Replica {
                 int replicas = shard().replicas();
                 copyFrom((moving + 1 + reactor.loop().random().nextInt(replicas - 1)) % replicas);
             }
-            long nowMs = reactor.loop().nowMs();
-            // A check stops at the first damage, and more is likely to follow.
-            if (nowMs >= nextScrubMs || repair.hasRepairedSince(nowMs - SCRUB_EVERY_MS)) {
-                nextScrubMs = nowMs + SCRUB_EVERY_MS;
-                store.scrub();
-            }
         } else {
             store.tickUnloaded();
         }
         repair.tick();
         export.tick();
         publish();
+    }
+
+    private void tickStore() {
+        isStoreTickDue = false;
+        LazyApplier applier = stateMachine;
+        if (applier == null) {
+            return;
+        }
+        applier.requireSound();
+        if (store.log().applied().index() >= tickedAtEntry + StateMachine.ENTRIES_A_TICK) {
+            tickedAtEntry = store.log().applied().index();
+            applier.lagging().tick();
+        }
+        store.tick(applier);
+        evictor.tick(applier::current);
+        long nowMs = reactor.loop().nowMs();
+        // A check stops at the first damage, and more is likely to follow.
+        if (nowMs >= nextScrubMs || repair.hasRepairedSince(nowMs - SCRUB_EVERY_MS)) {
+            nextScrubMs = nowMs + SCRUB_EVERY_MS;
+            store.scrub();
+        }
+    }
+
+    long applyLagTicks() {
+        return stateMachine == null ? 0 : stateMachine.lagTicks();
     }
 
     void onConnectionClosed(String address) {
@@ -284,6 +300,7 @@ final class Replica {
     }
 
     private void startImport(String address) {
+        custody.reclaim();
         running = new Import(reactor, id, address, store, copiedUpTo, isMovingIn(), this::onImported);
         running.start();
     }
@@ -306,6 +323,7 @@ final class Replica {
                 id,
                 store.log().applied().index(),
                 snapshot.applied().index());
+        custody.reclaim();
         stateMachine = null;
         if (voter != null) {
             voter.pause();
@@ -359,6 +377,7 @@ final class Replica {
 
     /** Stops for good, and keeps its data. */
     void close() {
+        custody.reclaim();
         endTakingOver();
         if (voter != null) {
             voter.pause();

@@ -352,7 +352,7 @@ final class Voter implements Consensus.Owner {
                         shardId,
                         requireNonNull(consensus),
                         this::lacksRoom,
-                        applier.current(),
+                        applier.toLead(),
                         replica::guarded,
                         replica.newGate(applier, this::runAsLeader),
                         continuity,

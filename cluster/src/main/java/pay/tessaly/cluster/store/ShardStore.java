@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.store;
 
+import pay.tessaly.cluster.host.Custody;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -16,7 +17,12 @@ import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Loop;
 
-/** One replica's data. It is used on the replica's loop, and does its disk work elsewhere. */
+/**
+ * One replica's data. It is used on the replica's loop, and does its disk work elsewhere.
+ *
+ * <p>A follower {@linkplain Custody lends} the {@link History} to a background thread. The results of {@link Jobs} wait for its
+ * return, and so do the replica's ticks. Everything else reaches it through {@link #reclaimed}.
+ */
 public final class ShardStore {
     private static final Logger LOG = LoggerFactory.getLogger(ShardStore.class);
 
@@ -39,6 +45,7 @@ public final class ShardStore {
     private final Storage storage;
     private final Wal wal;
     private final Loop loop;
+    private final Custody custody;
     private final Jobs jobs;
     private final LogState state;
     private final ShardLog log;
@@ -66,10 +73,11 @@ public final class ShardStore {
     private boolean halted;
     private boolean wantsCheckpoint;
 
-    ShardStore(int shard, Storage storage, Loop loop, Jobs jobs, Recovered recovered) {
+    ShardStore(int shard, Storage storage, Loop loop, Custody custody, Jobs jobs, Recovered recovered) {
         this.shard = shard;
         this.storage = storage;
         this.loop = loop;
+        this.custody = custody;
         this.jobs = jobs;
         wal = storage.wal();
         found = recovered.saved();
@@ -78,7 +86,7 @@ public final class ShardStore {
         wantsCheckpoint = recovered.behindDamage();
         log = new ShardLog(shard, wal, loop, state);
         scrubber = new Scrubber(this::file, jobs, storage.damage());
-        fetched = new FetchedPages(shard, loop, storage.segments());
+        fetched = new FetchedPages(shard, custody.loop(), storage.segments());
         cold = new ColdTier(this::file, jobs, scrubber, fetched);
         sealer = new Sealer(this::file, jobs, scrubber, storage);
     }
@@ -198,6 +206,11 @@ public final class ShardStore {
     }
 
     public ShardHistory history() {
+        return reclaimed();
+    }
+
+    private History reclaimed() {
+        custody.reclaim();
         return requireNonNull(history);
     }
 
@@ -225,7 +238,7 @@ public final class ShardStore {
     /** Saves the machine if the write-ahead log has grown enough, so that the log can be trimmed. */
     public void tick(Encodable machine) {
         storage.lineages().put(shard, log.lineage());
-        storage.keys().addAndGet(requireNonNull(history).takeKeyCount());
+        storage.keys().addAndGet(reclaimed().takeKeyCount());
         if (loss != null && !log.hasLost() && state.filledAssignment != 0) {
             storage.damage().countRepaired(loss);
             loss = null;
@@ -234,7 +247,7 @@ public final class ShardStore {
                 || (storage.owner().marksFiles() && file().plain().equals(HistoryChecksums.Plain.ALL));
         if (isCheckpointDue() || (!saving && wanted && loop.random().nextDouble() < WANTED_CHANCE)) {
             wantsCheckpoint = false;
-            History current = requireNonNull(history);
+            History current = reclaimed();
             // First, since a machine that lags appends what it owes before it gives its image.
             Snapshot snapshot = snapshot(machine);
             current.flush();
@@ -313,7 +326,7 @@ public final class ShardStore {
     }
 
     public void scrub() {
-        scrubber.step(requireNonNull(history).writtenEnd(), () -> wantsCheckpoint = true);
+        scrubber.step(reclaimed().writtenEnd(), () -> wantsCheckpoint = true);
     }
 
     /**
@@ -349,7 +362,7 @@ public final class ShardStore {
 
     /** Up to so many pieces in a row from the start of a record. It leaves out the history's end, and gives none on damage. */
     public void readPieces(long from, int pieceBytes, int count, Consumer<List<byte[]>> then) {
-        long end = history == null ? checkpointedEnd : history.writtenEnd();
+        long end = history == null ? checkpointedEnd : reclaimed().writtenEnd();
         jobs.attempt(
                 () -> {
                     List<byte[]> pieces = new ArrayList<>();
@@ -386,7 +399,7 @@ public final class ShardStore {
 
     /** Where copying a peer's history can start. */
     public long startCopy() {
-        requireNonNull(history).flush();
+        reclaimed().flush();
         return history().end();
     }
 

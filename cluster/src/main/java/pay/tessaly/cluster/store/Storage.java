@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.store;
 
+import pay.tessaly.cluster.host.Custody;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -123,11 +124,11 @@ public final class Storage {
     }
 
     /** The store must be loaded before use. It is empty, unless the shard was found on disk. */
-    public ShardStore open(int shard, Loop loop, Consumer<CorruptException> onCorrupt) {
+    public ShardStore open(int shard, Loop loop, Custody custody, Consumer<CorruptException> onCorrupt) {
         requireOwnCluster(foundClusterId);
         Recovered found = recovered.remove(shard);
-        Jobs jobs = new Jobs(worker(shard), worker(shard)::executeInTurn, SyncTurns.sliceBytes(wal), loop, onCorrupt);
-        return new ShardStore(shard, this, loop, jobs, found == null ? Recovered.nothing() : found);
+        Jobs jobs = new Jobs(worker(shard), worker(shard)::executeInTurn, SyncTurns.sliceBytes(wal), custody.loop(), onCorrupt);
+        return new ShardStore(shard, this, loop, custody, jobs, found == null ? Recovered.nothing() : found);
     }
 
     /**

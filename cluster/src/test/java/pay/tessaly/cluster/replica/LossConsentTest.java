@@ -28,7 +28,7 @@ class LossConsentTest {
 
     private LossConsent start(String... given) {
         LossConsent consent = new LossConsent("run" + runs++);
-        Host host = new Host(List.of(), (_, _, _) -> {}, disk, Runnable::run, () -> Runnable::run, _ -> {
+        Host host = new Host(List.of(), (_, _, _) -> {}, disk, Runnable::run, () -> Runnable::run, () -> Runnable::run, _ -> {
             throw new UnsupportedOperationException();
         });
         consent.redeem(host, List.of(given));
