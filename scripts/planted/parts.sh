@@ -17,7 +17,7 @@ plant record-not-copied parts split/SplitState 'history.append(record.kind(), re
 plant upgrade-drops-watches parts checkout/Orchestrator 'level = next;' 'level = next; watchedHolds.clear();'
 
 # A part that nothing fills.
-plant part-stays-empty parts search/SearchDuty 'indexer.step() &&' 'false &&'
+plant part-stays-empty parts search/SearchDuty 'if (indexer.step())' 'if (false)'
 
 # A change that isn't in the log.
 plant query-changes-state parts reconcile/Reconciler 'ReconcileQuery query = ReconcileQuery.read(in);' \

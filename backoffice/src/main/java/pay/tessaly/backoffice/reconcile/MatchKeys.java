@@ -89,8 +89,18 @@ record MatchKeys(References references, int founded, Books books) {
 
     /** @param recordKey that of the history's record which lists it */
     long of(Booked booked, String recordKey) {
+        return of(booked, recordKey, nameGateways());
+    }
+
+    /** Whether records' keys have their gateways' numbers added. */
+    boolean nameGateways() {
+        return books.level().atLeast(FeatureLevel.V0_4);
+    }
+
+    /** It reads no state, so any thread may call it. */
+    long of(Booked booked, String recordKey, boolean namesGateway) {
         long fingerprint = booked.fingerprint();
-        if (!books.level().atLeast(FeatureLevel.V0_4)) {
+        if (!namesGateway) {
             return fingerprint;
         }
         return fingerprint + (booked.owner().isEmpty() ? LateFact.gatewayIn(recordKey) : booked.place(founded));

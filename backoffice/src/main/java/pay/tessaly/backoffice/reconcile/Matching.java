@@ -1,5 +1,6 @@
 package pay.tessaly.backoffice.reconcile;
 
+import pay.tessaly.engine.part.Sideline;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -112,6 +113,7 @@ final class Matching {
             int founded,
             Consumer<ReconcileCommand> propose,
             OtherShards others,
+            Sideline sideline,
             long nowMs) {
         this.history = history;
         this.books = state.books();
@@ -121,7 +123,7 @@ final class Matching {
         this.others = others;
         keys = new MatchKeys(references, founded, books);
         rows = new WaitingRows(keys);
-        records = new WaitingRecords(history, keys);
+        records = new WaitingRecords(history, keys, sideline);
         ticker = new RowTicker(new TickedRows(history), proposals);
         follow(founded);
         Decoder progress = state.progress();

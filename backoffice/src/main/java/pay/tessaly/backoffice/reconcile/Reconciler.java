@@ -1,5 +1,6 @@
 package pay.tessaly.backoffice.reconcile;
 
+import pay.tessaly.engine.part.Sideline;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -110,7 +111,7 @@ final class Reconciler implements Duty {
         resolvedRows = new ResolvedRows(state, founded);
         courier =
                 new FailureCourier(reactor, leader.gate(), context.shard().id(), state, founded, backup, this::propose);
-        matching = new Matching(context.history(), state, references, founded, this::propose, courier, startedMs);
+        matching = new Matching(context.history(), state, references, founded, this::propose, courier, Sideline.of(reactor, leader, this::tick), startedMs);
         rollback = new RollbackCheck(
                 leader,
                 reactor.loop(),

@@ -1,5 +1,7 @@
 package pay.tessaly.backoffice.reconcile;
 
+import pay.tessaly.engine.part.Sideline;
+import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -10,7 +12,6 @@ import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Evicted;
-import pay.tessaly.base.Invariant;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.part.CopiedPositions;
 import pay.tessaly.money.reconcile.Booked;
@@ -23,6 +24,9 @@ final class WaitingRecords {
     private static final int MAX_RECORDS = 20_000;
 
     private static final int RECORDS_PER_TURN = 400;
+    /** The reactor reads so many in under a millisecond. */
+    private static final int DECODED_BYTES = 256 << 10;
+
     private static final int MAX_MARKS = 64;
 
     /** Where the history ended at some time. */
@@ -41,38 +45,53 @@ final class WaitingRecords {
     private final Long2LongOpenHashMap gatewayByKey = new Long2LongOpenHashMap();
 
     private final List<Mark> marks = new ArrayList<>();
+    private final Sideline sideline;
+    /** What comes next in the scan. */
+    private @Nullable RecordOperations decoded;
+
+    private boolean isDecoding;
     private long scanned;
     private long judgedUpToMs = Matching.NEVER;
 
-    WaitingRecords(ShardHistory history, MatchKeys keys) {
+    WaitingRecords(ShardHistory history, MatchKeys keys, Sideline sideline) {
         this.history = history;
         this.keys = keys;
+        this.sideline = sideline;
     }
 
-    /** Scans a few records. Returns whether more are ready. */
+    /** Scans a few records. Returns whether more are ready, and not just being decoded. */
     boolean scan(Rows rows) {
-        return canScan() && !Evicted.interrupts(() -> scanSome(rows)) && canScan();
-    }
-
-    private void scanSome(Rows rows) {
-        int[] left = {RECORDS_PER_TURN};
-        long end = history.end();
-        boolean valid = history.scan(scanned, item -> {
-            Booked.forEachIn(item, booked -> {
-                if (isOwn(booked)) {
-                    long key = keys.of(booked, item.key());
-                    if (!rows.match(booked, key)) {
-                        positionByKey.put(key, item.position());
-                    }
+        if (decoded == null && !isDecoding && canScan() && Evicted.interrupts(this::decodeNext)) {
+            isDecoding = false;
+            return false;
+        }
+        RecordOperations next = decoded;
+        if (next != null && next.keysNameGateways != keys.nameGateways()) {
+            decoded = null;
+        } else if (next != null && !isFull()) {
+            scanned = next.take(RECORDS_PER_TURN, (booked, key, position) -> {
+                if (isOwn(booked) && !rows.match(booked, key)) {
+                    positionByKey.put(key, position);
                 }
             });
-            scanned = item.next();
-            return --left[0] > 0;
-        });
-        Invariant.check(valid, "reconciliation's position is one in the history");
-        if (left[0] > 0) {
-            scanned = end;
+            decoded = next.isUsedUp() ? null : next;
         }
+        return !isDecoding && canScan() && (decoded != null || (next != null && next.hasLeftSome));
+    }
+
+    private void decodeNext() {
+        isDecoding = true;
+        boolean nameGateways = keys.nameGateways();
+        long end = history.end();
+        sideline.digest(
+                history,
+                scanned,
+                DECODED_BYTES,
+                records -> new RecordOperations(records, keys, nameGateways, end),
+                operations -> {
+                    isDecoding = false;
+                    decoded = operations;
+                });
     }
 
     private boolean canScan() {

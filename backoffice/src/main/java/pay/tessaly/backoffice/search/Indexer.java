@@ -1,5 +1,6 @@
 package pay.tessaly.backoffice.search;
 
+import pay.tessaly.engine.part.Sideline;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +13,8 @@ import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.checkout.Refund;
 
 /**
- * A leader's work on the search index, in steps of about a millisecond. It reads the history behind the commits, gathers
+ * A leader's work on the search index, in steps of about a millisecond. It reads the history behind the commits, has the
+ * background thread decode it, gathers
  * each stretch's {@link Postings}, and proposes a full stretch's as a run. A new leader starts again from the last run.
  */
 final class Indexer {
@@ -30,22 +32,26 @@ final class Indexer {
     private final ShardHistory history;
     private final StoredRuns stored;
     private final int stretchBytes;
+    private final Sideline sideline;
     private final Consumer<StoredRuns.Piece> propose;
 
     /** Oldest first. The last is being filled, and one before it is being stored. Scanning waits while there are three. */
     private final ArrayDeque<Postings> stretches = new ArrayDeque<>();
 
     private int postings;
+    /** Whether the background thread has records of it. */
+    private boolean isAway;
 
     // How far the oldest stretch has been proposed.
     private int bucketsSorted;
     private long[] bucket = {};
     private int sentOfBucket;
 
-    Indexer(ShardHistory history, StoredRuns stored, int stretchBytes, Consumer<StoredRuns.Piece> propose) {
+    Indexer(ShardHistory history, StoredRuns stored, int stretchBytes, Sideline sideline, Consumer<StoredRuns.Piece> propose) {
         this.history = history;
         this.stored = stored;
         this.stretchBytes = Math.min(stretchBytes, Postings.MAX_STRETCH_BYTES);
+        this.sideline = sideline;
         this.propose = propose;
         stretches.add(new Postings(stored.end()));
     }
@@ -63,15 +69,22 @@ final class Indexer {
     /** Returns whether there was anything worth a step. */
     boolean step() {
         forgetStored();
+        if (isAway) {
+            return false;
+        }
         if (stretches.size() > 1 && (bucketsSorted < Postings.BUCKETS || sentOfBucket < bucket.length)) {
             sendPiece(stretches.getFirst());
             return true;
         }
-        try {
-            return behindBytes() >= Math.min(STEP_BYTES, stretchBytes) && scan();
-        } catch (Evicted _) {
+        if (behindBytes() < Math.min(STEP_BYTES, stretchBytes) || stretches.size() > 2) {
             return false;
         }
+        isAway = true;
+        if (Evicted.interrupts(() -> scan(sideline, () -> isAway = false))) {
+            isAway = false;
+            return false;
+        }
+        return true;
     }
 
     private void forgetStored() {
@@ -87,43 +100,40 @@ final class Indexer {
         }
     }
 
-    /** Returns whether it got further. */
-    boolean scan() {
+    /** One step on the reactor itself, for a search that waits. */
+    void scan() {
         forgetStored();
-        if (stretches.size() > 2 || behindBytes() == 0) {
-            return false;
+        if (stretches.size() <= 2 && behindBytes() > 0) {
+            scan(Sideline.INLINE, () -> {});
         }
-        Postings filling = stretches.getLast();
-        long until = filling.end + STEP_BYTES;
-        boolean wasAtRecord = history.scan(filling.end, item -> {
-            if (item.position() - filling.start >= stretchBytes || postings >= MAX_POSTINGS) {
-                stretches.add(new Postings(item.position()));
-                filling.end = item.position();
-                postings = 0;
-                return false;
-            }
-            index(item, filling);
-            filling.end = item.next();
-            return filling.end < until;
-        });
-        Invariant.check(wasAtRecord, "a stretch ends at a record");
-        if (filling.end == 0) {
-            // Position 0 stands for the first record, and there is none yet.
-            filling.end = history.end();
-        }
-        return true;
     }
 
-    private void index(ShardHistory.Item item, Postings filling) {
-        Encodable subject = Term.subjectOf(item);
-        if (subject != null) {
-            Term.forEachOf(subject, (field, text) -> {
-                filling.add(Term.hash(field, text), item.position());
-                postings++;
-            });
-        }
-        if (subject instanceof Refund refund) {
-            filling.latestRefundMs = Math.max(filling.latestRefundMs, refund.createdAtMs());
+    private void scan(Sideline where, Runnable then) {
+        Postings filling = stretches.getLast();
+        long from = filling.end;
+        long historyEnd = history.end();
+        where.digest(history, from, STEP_BYTES, RecordTerms::new, terms -> {
+            then.run();
+            forgetStored();
+            // A search may have scanned these records meanwhile.
+            if (filling.equals(stretches.getLast()) && filling.end == from) {
+                // Position 0 stands for the first record, and there may be none yet.
+                filling.end = terms.count() == 0 ? historyEnd : from;
+                add(terms, filling);
+            }
+        });
+    }
+
+    private void add(RecordTerms terms, Postings filling) {
+        for (int record = 0; record < terms.count(); record++) {
+            long position = terms.position(record);
+            if (position - filling.start >= stretchBytes || postings >= MAX_POSTINGS) {
+                stretches.add(new Postings(position));
+                filling.end = position;
+                postings = 0;
+                return;
+            }
+            postings += terms.addTo(filling, record);
         }
     }
 

@@ -1,5 +1,6 @@
 package pay.tessaly.backoffice.search;
 
+import pay.tessaly.engine.part.Sideline;
 import java.util.List;
 import java.util.function.Consumer;
 import pay.tessaly.base.Decoder;
@@ -36,7 +37,7 @@ public final class SearchDuty implements Duty {
         this.leader = leader;
         this.shard = shard;
         this.stored = stored;
-        indexer = new Indexer(history, stored, stretchBytes, piece -> leader.propose(PartTag.SEARCH.address(piece)));
+        indexer = new Indexer(history, stored, stretchBytes, Sideline.of(site.reactor(), leader, this::stepSoon), piece -> leader.propose(PartTag.SEARCH.address(piece)));
     }
 
     @Override
@@ -50,7 +51,13 @@ public final class SearchDuty implements Duty {
         if (isStepDue || leader.isDiskNearlyFull()) {
             return;
         }
-        if (indexer.step() && leader.backlogMs() < YIELD_AT_BACKLOG_MS) {
+        if (indexer.step()) {
+            stepSoon();
+        }
+    }
+
+    private void stepSoon() {
+        if (!isStepDue && leader.backlogMs() < YIELD_AT_BACKLOG_MS) {
             isStepDue = true;
             leader.later(STEP_PAUSE_MS, () -> {
                 isStepDue = false;

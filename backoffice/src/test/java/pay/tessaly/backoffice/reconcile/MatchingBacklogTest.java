@@ -1,5 +1,6 @@
 package pay.tessaly.backoffice.reconcile;
 
+import pay.tessaly.engine.part.Sideline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -266,7 +267,7 @@ class MatchingBacklogTest {
     }
 
     private Matching lead() {
-        return new Matching(history, state, REFERENCES, 2, uncommitted::add, new OnlyShard(), nowMs);
+        return new Matching(history, state, REFERENCES, 2, uncommitted::add, new OnlyShard(), Sideline.INLINE, nowMs);
     }
 
     /** The old leader's last commands commit, but not the progress that would have followed them. */

@@ -1,5 +1,6 @@
 package pay.tessaly.backoffice.reconcile;
 
+import pay.tessaly.engine.part.Sideline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -53,7 +54,7 @@ class MatchingCostBenchmark {
     @Test
     void measure() {
         Reconciliation state = checkouts.reconciliation();
-        Matching matching = new Matching(history, state, REFERENCES, 1, _ -> {}, new OnlyShard(), 0);
+        Matching matching = new Matching(history, state, REFERENCES, 1, _ -> {}, new OnlyShard(), Sideline.INLINE, 0);
         long readerNs = 0;
         long leaderNs = 0;
         for (int second = 0; second < SECONDS; second++) {

@@ -1,5 +1,6 @@
 package pay.tessaly.backoffice.reconcile;
 
+import pay.tessaly.engine.part.Sideline;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -494,7 +495,7 @@ class MatchingTest {
     }
 
     private Matching lead() {
-        return new Matching(history, state, REFERENCES, 2, fact -> state.apply(fact, nowMs), new OnlyShard(), nowMs);
+        return new Matching(history, state, REFERENCES, 2, fact -> state.apply(fact, nowMs), new OnlyShard(), Sideline.INLINE, nowMs);
     }
 
     private void failOver() {

@@ -1,5 +1,6 @@
 package pay.tessaly.backoffice.search;
 
+import pay.tessaly.engine.part.Sideline;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +41,7 @@ public final class IndexedShard {
         orchestrator = ReconciledSagas.ofCheckouts(history).sagas();
         orchestrator.upgrade(FeatureLevel.V0_3);
         stored = new StoredRuns(history);
-        indexer = new Indexer(history, stored, stretchBytes, proposed::add);
+        indexer = new Indexer(history, stored, stretchBytes, Sideline.INLINE, proposed::add);
     }
 
     /** Of the authorization if {@code leg} is -1. It has the length of the simulated gateway's. */
@@ -95,7 +96,7 @@ public final class IndexedShard {
         Decoder image = new Decoder(stored.toBytes());
         stored = new StoredRuns(history);
         stored.load(image);
-        indexer = new Indexer(history, stored, stretchBytes, proposed::add);
+        indexer = new Indexer(history, stored, stretchBytes, Sideline.INLINE, proposed::add);
     }
 
     public int runs() {

@@ -1,0 +1,76 @@
+package pay.tessaly.engine.part;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import pay.tessaly.base.Evicted;
+import pay.tessaly.base.Invariant;
+import pay.tessaly.base.ShardHistory;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.cluster.statemachine.Reactor;
+
+/**
+ * Has a duty's computing done on its reactor's background thread. That work must touch nothing that the reactor may change. Its
+ * result comes back to the reactor, unless the leader has ended.
+ */
+public record Sideline(Executor background, Executor home) {
+    /** Waking a thread would cost a quiet node more than these do. */
+    private static final int FEW_RECORDS = 16;
+
+    /** Does everything at once, on the calling thread. */
+    public static final Sideline INLINE = new Sideline(Runnable::run, Runnable::run);
+
+    /** @param afterResult runs after each result, so that the duty goes on without waiting for its tick */
+    public static Sideline of(Reactor reactor, Leader leader, Runnable afterResult) {
+        return new Sideline(
+                reactor.background(),
+                result -> reactor.loop()
+                        .execute(() -> leader.ifLeading(() -> {
+                            result.run();
+                            afterResult.run();
+                        })));
+    }
+
+    /** What the work throws is thrown on the reactor, where it makes the leader step down and doesn't stop the node. */
+    public <T> void compute(Supplier<T> work, Consumer<T> then) {
+        background.execute(() -> {
+            Runnable result;
+            try {
+                T value = work.get();
+                result = () -> then.accept(value);
+            } catch (RuntimeException | AssertionError bug) {
+                result = () -> {
+                    throw bug;
+                };
+            }
+            home.execute(result);
+        });
+    }
+
+    /**
+     * Reads at least one record and about so many bytes, and has them digested. Only the reactor can fetch an evicted value, so it
+     * digests those records itself, and so it does a few.
+     *
+     * @param from where a record starts
+     * @throws Evicted if the digest needs a value that has yet to be fetched. No result comes then
+     */
+    public <T> void digest(
+            ShardHistory history,
+            long from,
+            int bytes,
+            Function<List<ShardHistory.Item>, T> digest,
+            Consumer<T> then) {
+        List<ShardHistory.Item> records = new ArrayList<>();
+        boolean wasAtRecord = history.scan(from, item -> records.add(item) && item.next() - from < bytes);
+        Invariant.check(wasAtRecord, "a duty's position is one in the history");
+        if (records.size() > FEW_RECORDS && records.stream().allMatch(item -> item.local() != null)) {
+            compute(() -> digest.apply(records), then);
+        } else {
+            T value = digest.apply(records);
+            home.execute(() -> then.accept(value));
+        }
+    }
+}
