@@ -1,5 +1,6 @@
 package pay.tessaly.node;
 
+import pay.tessaly.engine.metrics.Metric;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -81,6 +82,9 @@ public final class Server {
                         config.node().lossConsent())
                 .start();
         meters.reactors().getFirst().watch(new ArchiveMeters(node, host.loops().getFirst())::addTo);
+        for (Reactor reactor : node.reactors()) {
+            meters.of(reactor).watch(readings -> readings.add(Metric.FOLLOWER_LAG, node.applyLagMs(reactor)));
+        }
         overviews = new OverviewHistory(node, meters);
         routes = Routes.of(config, node, meters, gateways, overviews, sandbox);
         api = new Api(node, config.adminKey(), routes);

@@ -1,5 +1,6 @@
 package pay.tessaly.backoffice.search;
 
+import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.part.Sideline;
 import java.util.List;
 import java.util.function.Consumer;
@@ -28,6 +29,7 @@ public final class SearchDuty implements Duty {
     private final Orchestrator shard;
     private final StoredRuns stored;
     private final Indexer indexer;
+    private final Runnable stopMeasuring;
     private boolean isStepDue;
 
     /** @param stretchBytes how much history a run covers */
@@ -38,6 +40,7 @@ public final class SearchDuty implements Duty {
         this.shard = shard;
         this.stored = stored;
         indexer = new Indexer(history, stored, stretchBytes, Sideline.of(site.reactor(), leader, this::stepSoon), piece -> leader.propose(PartTag.SEARCH.address(piece)));
+        stopMeasuring = site.meters().watch(readings -> readings.add(Metric.SEARCH_BACKLOG_BYTES, indexer.behindBytes()));
     }
 
     @Override
@@ -93,5 +96,7 @@ public final class SearchDuty implements Duty {
     }
 
     @Override
-    public void end() {}
+    public void end() {
+        stopMeasuring.run();
+    }
 }

@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.plan;
 
+import pay.tessaly.cluster.host.ReactorRoles;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -37,8 +38,8 @@ public final class Layout {
 
     /** How many shards of one kind keep these nodes busy. */
     public static int suitedCount(List<Member> hosts) {
-        int reactors = hosts.stream().mapToInt(Member::cores).sum();
-        // A whole number of leaders for each reactor, or the reactors with one more would set the pace.
+        int reactors = hosts.stream().mapToInt(host -> ReactorRoles.ofCores(host.cores()).pairs()).sum();
+        // A whole number of leaders for each shard reactor, or the reactors with one more would set the pace.
         return Math.max(Math.max(reactors, 2 * hosts.size()), MIN_SHARDS) / reactors * reactors;
     }
 

@@ -1,7 +1,6 @@
 package pay.tessaly.cluster.route;
 
 import java.util.ArrayDeque;
-import java.util.function.BooleanSupplier;
 import pay.tessaly.cluster.host.Loop;
 
 /**
@@ -27,9 +26,6 @@ public final class Tick {
     private final RateMeter messages;
     private final ArrayDeque<Runnable> answers = new ArrayDeque<>();
     private final ArrayDeque<Runnable> rounds = new ArrayDeque<>();
-    private final ArrayDeque<BooleanSupplier> chores = new ArrayDeque<>();
-    private long nextTickMs;
-    private boolean choreDue;
     private boolean ticking;
     private boolean gathering;
 
@@ -59,33 +55,6 @@ public final class Tick {
         gather(rounds, task);
     }
 
-    /**
-     * For work that nobody waits for. Its steps run between ticks, each after the peers' packets, and none while the reactor is behind.
-     *
-     * @param step is short, and says whether there is another
-     */
-    public void inSpareTime(BooleanSupplier step) {
-        chores.add(step);
-        doChoreSoon();
-    }
-
-    private void doChoreSoon() {
-        if (!choreDue && !chores.isEmpty()) {
-            choreDue = true;
-            loop.schedule(0, this::doChore);
-        }
-    }
-
-    private void doChore() {
-        choreDue = false;
-        if (!ticking || (gathering && loop.nowMs() < nextTickMs)) {
-            if (!chores.element().getAsBoolean()) {
-                chores.remove();
-            }
-            doChoreSoon();
-        }
-    }
-
     private void gather(ArrayDeque<Runnable> tasks, Runnable task) {
         if (gathering) {
             tasks.add(task);
@@ -99,7 +68,6 @@ public final class Tick {
     }
 
     private void beginAt(long dueMs) {
-        nextTickMs = dueMs;
         loop.schedule(Math.max(0, dueMs - loop.nowMs()), () -> begin(loop.nowMs() - dueMs));
     }
 
@@ -120,7 +88,6 @@ public final class Tick {
                 runAll(answers);
             }
             runAll(rounds);
-            doChoreSoon();
         });
     }
 

@@ -64,18 +64,6 @@ class TickTest {
     }
 
     @Test
-    void choresWaitUntilTheReactorHasCaughtUp() {
-        List<Long> stepsMs = new ArrayList<>();
-        work(20, 2100);
-        loop.stall(3 * Tick.PERIOD_MS);
-        tick.inSpareTime(() -> stepsMs.add(loop.nowMs()) && stepsMs.size() < 3);
-        work(20, 3);
-        assertThat(stepsMs).isEmpty();
-        work(20, 3);
-        assertThat(stepsMs).hasSize(3);
-    }
-
-    @Test
     void ticksEndWithTheLoadAndLeaveNothingWaiting() {
         work(20, 2000);
         work(0, 5000);

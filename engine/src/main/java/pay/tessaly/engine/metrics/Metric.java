@@ -65,7 +65,9 @@ public enum Metric {
     SHARDS_AWAITING_NODE(Type.GAUGE, "Shards without a leader whose replica here waits for this silent node.", "node"),
     FILTER_BYTES(Type.GAUGE, "The filters of this node's indexes, which tell that an id is new."),
     FILTER_ROOM_BYTES(Type.GAUGE, "The memory for filters. Those that find no room are read from the disk."),
-    FILTER_MISSES(Type.COUNTER, "Look-ups that a filter in memory didn't spare the disk.", "cause");
+    FILTER_MISSES(Type.COUNTER, "Look-ups that a filter in memory didn't spare the disk.", "cause"),
+    FOLLOWER_LAG(Type.AGE, "How long the oldest commit that a follower here has yet to apply has waited."),
+    SEARCH_BACKLOG_BYTES(Type.GAUGE, "History that the search has yet to index, on the shards that this node leads.");
 
     static final List<Metric> ALL = List.of(values());
 
