@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.host;
 
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -41,6 +42,15 @@ public final class Custody {
         }
     }
 
+    /** Like {@link #reclaim}, unless a step is under way. That step is then the loan's last. Returns whether the state is back. */
+    public boolean tryReclaim() {
+        if (loan != null && !loan.recallWithoutWaiting()) {
+            return false;
+        }
+        reclaim();
+        return true;
+    }
+
     /** Runs the task once the state is back, which may be at once. Tasks keep their order. */
     public void whenBack(Runnable task) {
         if (mayLend()) {
@@ -75,6 +85,7 @@ public final class Custody {
     private final class Loan implements Runnable {
         private final BooleanSupplier step;
         private final Runnable onReturn;
+        private final ReentrantLock stepping = new ReentrantLock();
         private volatile boolean isOver;
 
         Loan(BooleanSupplier step, Runnable onReturn) {
@@ -90,18 +101,27 @@ public final class Custody {
             loop.execute(() -> end(this));
         }
 
-        private synchronized void takeStep() {
-            if (!isOver && !step.getAsBoolean()) {
-                isOver = true;
+        private void takeStep() {
+            stepping.lock();
+            try {
+                if (!isOver && !step.getAsBoolean()) {
+                    isOver = true;
+                }
+            } finally {
+                stepping.unlock();
             }
         }
 
         /** The flag comes first, since a lock that is taken again at once would starve the loop. */
         void recall() {
             isOver = true;
-            awaitStep();
+            stepping.lock();
+            stepping.unlock();
         }
 
-        private synchronized void awaitStep() {}
+        boolean recallWithoutWaiting() {
+            isOver = true;
+            return !stepping.isLocked();
+        }
     }
 }

@@ -103,8 +103,8 @@ final class LazyApplier implements Encodable {
             current();
             return;
         }
-        if (waitingBytes >= MAX_WAITING_STEPS * stepBytes) {
-            int target = waitingBytes - Math.max(batch.length, STEPS_AT_THE_LIMIT * stepBytes);
+        if (mustApply(waitingBytes, MAX_WAITING_STEPS * stepBytes)) {
+            int target = (MAX_WAITING_STEPS - STEPS_AT_THE_LIMIT) * stepBytes;
             applyWhile(() -> waitingBytes > target);
         }
         if (waitingBytes >= LEAST_STEPS_OF_A_LOAN * stepBytes
@@ -114,6 +114,11 @@ final class LazyApplier implements Encodable {
                 && damage == null) {
             lend();
         }
+    }
+
+    /** A thread of low priority can take many milliseconds over one batch, so the reactor waits for it only at twice a limit. */
+    private boolean mustApply(long lag, long limit) {
+        return lag >= limit && (site.custody.tryReclaim() || lag >= 2 * limit);
     }
 
     private void lend() {
@@ -182,7 +187,7 @@ final class LazyApplier implements Encodable {
         if (isLeading && ledTick != NEVER_LED) {
             ledTick = ticks;
         }
-        if (lagTicks() >= MAX_WAITING_TICKS) {
+        if (mustApply(lagTicks(), MAX_WAITING_TICKS)) {
             boolean isQuiet = waitingBytes < LEAST_STEPS_OF_A_LOAN * stepBytes;
             applyWhile(() -> isQuiet || lagTicks() >= MAX_WAITING_TICKS);
         }

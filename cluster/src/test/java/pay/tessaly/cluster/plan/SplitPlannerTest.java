@@ -23,7 +23,7 @@ class SplitPlannerTest {
             new Model(IntStream.range(0, 3).mapToObj(SplitPlannerTest::node).toList(), 12, 2);
 
     private static Member node(int number) {
-        return Model.node(number, "zone" + number % 3, 4, "a", "b");
+        return Model.node(number, "zone" + number % 3, 8, "a", "b");
     }
 
     private void growTo(int nodes) {
