@@ -1,6 +1,5 @@
 package pay.tessaly.cluster;
 
-import pay.tessaly.cluster.host.ReactorRoles;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -39,6 +38,7 @@ import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.host.Network;
+import pay.tessaly.cluster.host.ReactorRoles;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.plan.SplitPlanner;
@@ -119,7 +119,8 @@ public final class Node {
                     new MessageBatcher(loop, view, (address, packet) -> send(index, address, packet));
             Relay relay = new Relay(index, loop, messageBatcher, view, owner);
             Router router = new Router(index, loop, messageBatcher, relay, view);
-            Reactor reactor = new Reactor(index, loop, messageBatcher, router, view, host.background().get());
+            Reactor reactor = new Reactor(
+                    index, loop, messageBatcher, router, view, host.background().get());
             relays.add(relay);
             reactors.add(reactor);
             heartbeatBatchers.add(new HeartbeatBatcher(reactor));

@@ -217,7 +217,8 @@ public final class HttpClient implements AutoCloseable {
         } else if (closed || waiting.size() >= WAITING_MAX) {
             loop.execute(() -> call.finish(Response.NOT_SENT));
         } else {
-            long writeByNs = Math.min(call.deadlineNs, decidedNs + TimeUnit.MILLISECONDS.toNanos(purpose.unwrittenMsMax));
+            long writeByNs =
+                    Math.min(call.deadlineNs, decidedNs + TimeUnit.MILLISECONDS.toNanos(purpose.unwrittenMsMax));
             waiting.add(new Waiting(request, call, writeByNs));
             grow(nowNs);
             scheduleSweep();

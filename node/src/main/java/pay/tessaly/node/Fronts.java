@@ -1,13 +1,13 @@
 package pay.tessaly.node;
 
-import pay.tessaly.backoffice.events.Receiver;
-import pay.tessaly.engine.gateway.GatewayLinks;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import pay.tessaly.backoffice.events.Receiver;
 import pay.tessaly.cluster.host.Crossing;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.host.ReactorRoles;
+import pay.tessaly.engine.gateway.GatewayLinks;
 import pay.tessaly.engine.gateway.HttpGateway;
 import pay.tessaly.http.HttpClient;
 import pay.tessaly.http.Request;
@@ -45,7 +45,8 @@ final class Fronts {
         };
     }
 
-    private record Across(Way way, HttpGateway.Endpoint client, Runnable closing) implements HttpGateway.Endpoint, Receiver {
+    private record Across(Way way, HttpGateway.Endpoint client, Runnable closing)
+            implements HttpGateway.Endpoint, Receiver {
         @Override
         public void send(Request request, long timeoutMs, Consumer<Response> then) {
             long decidedMs = way.home.recentMs();

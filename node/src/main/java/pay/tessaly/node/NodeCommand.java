@@ -1,7 +1,5 @@
 package pay.tessaly.node;
 
-import java.util.stream.Stream;
-import pay.tessaly.cluster.host.ReactorRoles;
 import com.sun.management.OperatingSystemMXBean;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -15,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -22,6 +21,7 @@ import pay.tessaly.api.console.SandboxRoutes;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.host.ReactorRoles;
 import pay.tessaly.cluster.io.Archives;
 import pay.tessaly.cluster.io.Fatal;
 import pay.tessaly.cluster.io.FileDisk;

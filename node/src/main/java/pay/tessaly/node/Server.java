@@ -1,6 +1,5 @@
 package pay.tessaly.node;
 
-import pay.tessaly.engine.metrics.Metric;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -27,6 +26,7 @@ import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.gateway.ShardFeed;
 import pay.tessaly.engine.leader.ShardContext;
+import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.NodeMeters;
 import pay.tessaly.engine.part.ShardLeader;
 import pay.tessaly.engine.part.ShardMachine;

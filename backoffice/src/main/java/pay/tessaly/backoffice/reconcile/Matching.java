@@ -1,6 +1,5 @@
 package pay.tessaly.backoffice.reconcile;
 
-import pay.tessaly.engine.part.Sideline;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
+import pay.tessaly.engine.part.Sideline;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.EndedLeg;
 import pay.tessaly.money.reconcile.Booked;

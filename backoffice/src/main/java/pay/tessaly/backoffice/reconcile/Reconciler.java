@@ -1,6 +1,5 @@
 package pay.tessaly.backoffice.reconcile;
 
-import pay.tessaly.engine.part.Sideline;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +29,7 @@ import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.engine.part.Duty;
+import pay.tessaly.engine.part.Sideline;
 import pay.tessaly.engine.recovery.OldOperations;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -111,7 +111,15 @@ final class Reconciler implements Duty {
         resolvedRows = new ResolvedRows(state, founded);
         courier =
                 new FailureCourier(reactor, leader.gate(), context.shard().id(), state, founded, backup, this::propose);
-        matching = new Matching(context.history(), state, references, founded, this::propose, courier, Sideline.of(reactor, leader, this::tick), startedMs);
+        matching = new Matching(
+                context.history(),
+                state,
+                references,
+                founded,
+                this::propose,
+                courier,
+                Sideline.of(reactor, leader, this::tick),
+                startedMs);
         rollback = new RollbackCheck(
                 leader,
                 reactor.loop(),

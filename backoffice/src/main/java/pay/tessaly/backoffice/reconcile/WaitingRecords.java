@@ -1,7 +1,5 @@
 package pay.tessaly.backoffice.reconcile;
 
-import pay.tessaly.engine.part.Sideline;
-import org.jspecify.annotations.Nullable;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -9,10 +7,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Evicted;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.engine.part.Sideline;
 import pay.tessaly.money.part.CopiedPositions;
 import pay.tessaly.money.reconcile.Booked;
 import pay.tessaly.money.reconcile.Movement;

@@ -1,16 +1,13 @@
 package pay.tessaly.backoffice.search;
 
-import pay.tessaly.engine.part.Sideline;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Evicted;
-import pay.tessaly.base.Invariant;
 import pay.tessaly.base.ShardHistory;
-import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.engine.part.Sideline;
 
 /**
  * A leader's work on the search index, in steps of about a millisecond. It reads the history behind the commits, has the
@@ -47,7 +44,12 @@ final class Indexer {
     private long[] bucket = {};
     private int sentOfBucket;
 
-    Indexer(ShardHistory history, StoredRuns stored, int stretchBytes, Sideline sideline, Consumer<StoredRuns.Piece> propose) {
+    Indexer(
+            ShardHistory history,
+            StoredRuns stored,
+            int stretchBytes,
+            Sideline sideline,
+            Consumer<StoredRuns.Piece> propose) {
         this.history = history;
         this.stored = stored;
         this.stretchBytes = Math.min(stretchBytes, Postings.MAX_STRETCH_BYTES);

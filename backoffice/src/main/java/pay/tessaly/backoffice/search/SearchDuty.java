@@ -1,7 +1,5 @@
 package pay.tessaly.backoffice.search;
 
-import pay.tessaly.engine.metrics.Metric;
-import pay.tessaly.engine.part.Sideline;
 import java.util.List;
 import java.util.function.Consumer;
 import pay.tessaly.base.Decoder;
@@ -11,7 +9,9 @@ import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.leader.ShardContext;
+import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.part.Duty;
+import pay.tessaly.engine.part.Sideline;
 import pay.tessaly.engine.split.Redirect;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.part.PartTag;
@@ -39,8 +39,14 @@ public final class SearchDuty implements Duty {
         this.leader = leader;
         this.shard = shard;
         this.stored = stored;
-        indexer = new Indexer(history, stored, stretchBytes, Sideline.of(site.reactor(), leader, this::stepSoon), piece -> leader.propose(PartTag.SEARCH.address(piece)));
-        stopMeasuring = site.meters().watch(readings -> readings.add(Metric.SEARCH_BACKLOG_BYTES, indexer.behindBytes()));
+        indexer = new Indexer(
+                history,
+                stored,
+                stretchBytes,
+                Sideline.of(site.reactor(), leader, this::stepSoon),
+                piece -> leader.propose(PartTag.SEARCH.address(piece)));
+        stopMeasuring =
+                site.meters().watch(readings -> readings.add(Metric.SEARCH_BACKLOG_BYTES, indexer.behindBytes()));
     }
 
     @Override

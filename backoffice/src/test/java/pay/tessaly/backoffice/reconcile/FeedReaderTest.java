@@ -96,7 +96,8 @@ class FeedReaderTest {
         };
         Relay relay = new Relay(0, loop, messageBatcher, view, new Relay.Owner("a", _ -> true, (_, _) -> {}));
         return new FeedReader(
-                new Reactor(0, loop, messageBatcher, new Router(0, loop, messageBatcher, relay, view), view, Runnable::run),
+                new Reactor(
+                        0, loop, messageBatcher, new Router(0, loop, messageBatcher, relay, view), view, Runnable::run),
                 feed,
                 Runnable::run);
     }

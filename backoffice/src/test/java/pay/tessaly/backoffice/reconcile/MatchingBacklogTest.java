@@ -1,6 +1,5 @@
 package pay.tessaly.backoffice.reconcile;
 
-import pay.tessaly.engine.part.Sideline;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -19,6 +18,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements.Row;
+import pay.tessaly.engine.part.Sideline;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Order;

@@ -1,6 +1,5 @@
 package pay.tessaly.backoffice.reconcile;
 
-import pay.tessaly.engine.part.Sideline;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -18,6 +17,7 @@ import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.gateway.HttpGateway;
 import pay.tessaly.engine.gateway.HttpSettlements;
 import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.part.Sideline;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.checkout.CheckoutCommand;

@@ -1,6 +1,5 @@
 package pay.tessaly.backoffice.reconcile;
 
-import pay.tessaly.engine.part.Sideline;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.gateway.Settlements;
+import pay.tessaly.engine.part.Sideline;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Balances;
 import pay.tessaly.money.journal.Entry;
@@ -495,7 +495,15 @@ class MatchingTest {
     }
 
     private Matching lead() {
-        return new Matching(history, state, REFERENCES, 2, fact -> state.apply(fact, nowMs), new OnlyShard(), Sideline.INLINE, nowMs);
+        return new Matching(
+                history,
+                state,
+                REFERENCES,
+                2,
+                fact -> state.apply(fact, nowMs),
+                new OnlyShard(),
+                Sideline.INLINE,
+                nowMs);
     }
 
     private void failOver() {

@@ -1,6 +1,5 @@
 package pay.tessaly.backoffice.search;
 
-import pay.tessaly.engine.part.Sideline;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,6 +9,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.HashRange;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.engine.part.Sideline;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Order;

@@ -1,6 +1,5 @@
 package pay.tessaly.cli.rehearsal;
 
-import pay.tessaly.cluster.host.Loop;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.unix.DomainSocketAddress;
@@ -16,6 +15,7 @@ import pay.tessaly.cli.local.Secrets;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.config.NodeConfig;
 import pay.tessaly.cluster.host.Host;
+import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.io.Fatal;
 import pay.tessaly.cluster.io.NettyLoop;
 import pay.tessaly.cluster.io.Workers;

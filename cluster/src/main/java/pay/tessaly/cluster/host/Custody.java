@@ -1,8 +1,8 @@
 package pay.tessaly.cluster.host;
 
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.ArrayDeque;
 import java.util.concurrent.Executor;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package pay.tessaly.cluster.plan;
 
-import pay.tessaly.cluster.host.ReactorRoles;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import pay.tessaly.cluster.host.ReactorRoles;
 import pay.tessaly.cluster.placement.LeaderZones;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Shard;
@@ -38,7 +38,9 @@ public final class Layout {
 
     /** How many shards of one kind keep these nodes busy. */
     public static int suitedCount(List<Member> hosts) {
-        int reactors = hosts.stream().mapToInt(host -> ReactorRoles.ofCores(host.cores()).pairs()).sum();
+        int reactors = hosts.stream()
+                .mapToInt(host -> ReactorRoles.ofCores(host.cores()).pairs())
+                .sum();
         // A whole number of leaders for each shard reactor, or the reactors with one more would set the pace.
         return Math.max(Math.max(reactors, 2 * hosts.size()), MIN_SHARDS) / reactors * reactors;
     }

@@ -1,6 +1,5 @@
 package pay.tessaly.cluster.replica;
 
-import pay.tessaly.cluster.host.Custody;
 import static java.util.Objects.requireNonNull;
 
 import java.util.concurrent.Executor;
@@ -13,6 +12,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.archive.tier.Evictor;
 import pay.tessaly.cluster.archive.upload.ArchiveGate;
 import pay.tessaly.cluster.host.CorruptException;
+import pay.tessaly.cluster.host.Custody;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.ReplicaStatus.State;
 import pay.tessaly.cluster.placement.Shard;
@@ -94,7 +94,8 @@ final class Replica {
                     custody,
                     () -> running == null);
             // A node hears of a new placement from its own copy of the directory.
-            var loaded = new LazyApplier(site, image, id != Shard.DIRECTORY_ID, store.log().segmentBytes());
+            var loaded = new LazyApplier(
+                    site, image, id != Shard.DIRECTORY_ID, store.log().segmentBytes());
             while (store.log().nextWasCommitted()) {
                 Batch.apply(store.log().applyNext().batch(), loaded.current(), null);
             }

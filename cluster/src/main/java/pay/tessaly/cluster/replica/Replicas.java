@@ -118,7 +118,11 @@ public final class Replicas {
 
     /** How long the oldest batch that a follower has yet to apply has waited, to within a tick. */
     public long applyLagMs() {
-        return TICK_MS * byShard.values().stream().mapToLong(Replica::applyLagTicks).max().orElse(0);
+        return TICK_MS
+                * byShard.values().stream()
+                        .mapToLong(Replica::applyLagTicks)
+                        .max()
+                        .orElse(0);
     }
 
     public @Nullable Inspection inspect(int shard) {

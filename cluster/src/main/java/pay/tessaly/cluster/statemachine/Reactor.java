@@ -12,7 +12,8 @@ import pay.tessaly.cluster.route.View;
  *
  * @param background a thread of low priority, for its computing that no shopper waits for
  */
-public record Reactor(int index, Loop loop, MessageBatcher messageBatcher, Router router, View view, Executor background) {
+public record Reactor(
+        int index, Loop loop, MessageBatcher messageBatcher, Router router, View view, Executor background) {
     public Bulkhead bulkhead() {
         return router.bulkhead();
     }

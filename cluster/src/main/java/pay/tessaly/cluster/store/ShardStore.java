@@ -1,6 +1,5 @@
 package pay.tessaly.cluster.store;
 
-import pay.tessaly.cluster.host.Custody;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -15,6 +14,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.CorruptException;
+import pay.tessaly.cluster.host.Custody;
 import pay.tessaly.cluster.host.Loop;
 
 /**

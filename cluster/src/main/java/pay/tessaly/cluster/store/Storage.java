@@ -1,6 +1,5 @@
 package pay.tessaly.cluster.store;
 
-import pay.tessaly.cluster.host.Custody;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -12,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.CorruptException;
+import pay.tessaly.cluster.host.Custody;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
@@ -127,7 +127,8 @@ public final class Storage {
     public ShardStore open(int shard, Loop loop, Custody custody, Consumer<CorruptException> onCorrupt) {
         requireOwnCluster(foundClusterId);
         Recovered found = recovered.remove(shard);
-        Jobs jobs = new Jobs(worker(shard), worker(shard)::executeInTurn, SyncTurns.sliceBytes(wal), custody.loop(), onCorrupt);
+        Jobs jobs = new Jobs(
+                worker(shard), worker(shard)::executeInTurn, SyncTurns.sliceBytes(wal), custody.loop(), onCorrupt);
         return new ShardStore(shard, this, loop, custody, jobs, found == null ? Recovered.nothing() : found);
     }
 

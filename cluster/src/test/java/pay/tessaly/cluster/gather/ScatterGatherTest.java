@@ -133,7 +133,13 @@ class ScatterGatherTest {
             Relay relay = new Relay(
                     0, loop, messageBatcher, view, new Relay.Owner(member.address(), _ -> true, (_, _) -> {}));
             ScatterGather scatterGather = new ScatterGather(
-                    new Reactor(0, loop, messageBatcher, new Router(0, loop, messageBatcher, relay, view), view, Runnable::run),
+                    new Reactor(
+                            0,
+                            loop,
+                            messageBatcher,
+                            new Router(0, loop, messageBatcher, relay, view),
+                            view,
+                            Runnable::run),
                     member.name());
             scatterGather.offer(new Numbers(Integer.parseInt(member.name())));
             nodes.put(member.name(), scatterGather);

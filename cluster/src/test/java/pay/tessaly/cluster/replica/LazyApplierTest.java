@@ -1,17 +1,17 @@
 package pay.tessaly.cluster.replica;
 
-import pay.tessaly.base.Encodable;
-import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.CorruptException;
@@ -124,7 +124,9 @@ class LazyApplierTest {
             assertThat(applied()).hasSize(before);
             runBackground();
         }
-        assertThat(applied()).hasSizeGreaterThan(committed - 160).isEqualTo(upTo(applied().size()));
+        assertThat(applied())
+                .hasSizeGreaterThan(committed - 160)
+                .isEqualTo(upTo(applied().size()));
         applier.current();
         assertThat(applied()).isEqualTo(upTo(committed));
     }
@@ -165,7 +167,9 @@ class LazyApplierTest {
         applier.current();
         commitKilobytes(100);
         loop.pass(1);
-        assertThat(custody.mayLend()).as("the old loan's return doesn't end the new one").isFalse();
+        assertThat(custody.mayLend())
+                .as("the old loan's return doesn't end the new one")
+                .isFalse();
         applier.current();
         assertThat(applied()).isEqualTo(upTo(200));
     }
@@ -192,7 +196,9 @@ class LazyApplierTest {
         commitKilobytes(100);
         assertThat(custody.mayLend()).isFalse();
         machines.getFirst().history.end();
-        assertThat(custody.mayLend()).as("the old machine's read has reclaimed the history").isTrue();
+        assertThat(custody.mayLend())
+                .as("the old machine's read has reclaimed the history")
+                .isTrue();
 
         commitKilobytes(100);
         runBackground();

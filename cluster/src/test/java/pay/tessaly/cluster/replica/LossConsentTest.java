@@ -28,9 +28,10 @@ class LossConsentTest {
 
     private LossConsent start(String... given) {
         LossConsent consent = new LossConsent("run" + runs++);
-        Host host = new Host(List.of(), (_, _, _) -> {}, disk, Runnable::run, () -> Runnable::run, () -> Runnable::run, _ -> {
-            throw new UnsupportedOperationException();
-        });
+        Host host = new Host(
+                List.of(), (_, _, _) -> {}, disk, Runnable::run, () -> Runnable::run, () -> Runnable::run, _ -> {
+                    throw new UnsupportedOperationException();
+                });
         consent.redeem(host, List.of(given));
         return consent;
     }

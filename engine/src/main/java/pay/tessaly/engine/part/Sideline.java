@@ -58,11 +58,7 @@ public record Sideline(Executor background, Executor home) {
      * @throws Evicted if the digest needs a value that has yet to be fetched. No result comes then
      */
     public <T> void digest(
-            ShardHistory history,
-            long from,
-            int bytes,
-            Function<List<ShardHistory.Item>, T> digest,
-            Consumer<T> then) {
+            ShardHistory history, long from, int bytes, Function<List<ShardHistory.Item>, T> digest, Consumer<T> then) {
         List<ShardHistory.Item> records = new ArrayList<>();
         boolean wasAtRecord = history.scan(from, item -> records.add(item) && item.next() - from < bytes);
         Invariant.check(wasAtRecord, "a duty's position is one in the history");

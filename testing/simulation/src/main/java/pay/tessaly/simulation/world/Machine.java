@@ -1,6 +1,5 @@
 package pay.tessaly.simulation.world;
 
-import pay.tessaly.cluster.host.ReactorRoles;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -19,6 +18,7 @@ import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.config.NodeConfig;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.host.ReactorRoles;
 import pay.tessaly.cluster.placement.ClusterSettings;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.replica.Inspection;

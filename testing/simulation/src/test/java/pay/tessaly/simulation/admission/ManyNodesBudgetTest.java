@@ -128,7 +128,8 @@ class ManyNodesBudgetTest implements Loop {
             var batcher = new MessageBatcher(this, view, (to, packet) -> carry(name, Integer.parseInt(to), packet));
             var relay = new Relay(0, this, batcher, view, new Relay.Owner(name, _ -> true, (_, _) -> {}));
             var tree = new ScatterGather(
-                    new Reactor(0, this, batcher, new Router(0, this, batcher, relay, view), view, Runnable::run), name);
+                    new Reactor(0, this, batcher, new Router(0, this, batcher, relay, view), view, Runnable::run),
+                    name);
             var own = new Budgets(this, view, tree, name, _ -> declared);
             tree.offer(own);
             trees.add(tree);
