@@ -112,11 +112,10 @@ public final class Custody {
             }
         }
 
-        /** The flag comes first, since a lock that is taken again at once would starve the loop. */
+        /** With the flag set, taking a step only waits for the one that is under way. */
         void recall() {
             isOver = true;
-            stepping.lock();
-            stepping.unlock();
+            takeStep();
         }
 
         boolean recallWithoutWaiting() {
