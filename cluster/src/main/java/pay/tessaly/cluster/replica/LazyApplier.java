@@ -103,7 +103,7 @@ final class LazyApplier implements Encodable {
             current();
             return;
         }
-        if (mustApply(waitingBytes, MAX_WAITING_STEPS * stepBytes)) {
+        if (mustApply(waitingBytes, (long) MAX_WAITING_STEPS * stepBytes)) {
             int target = (MAX_WAITING_STEPS - STEPS_AT_THE_LIMIT) * stepBytes;
             applyWhile(() -> waitingBytes > target);
         }
