@@ -162,7 +162,7 @@ public final class Machine {
                     workers.add(started.newStrand(true));
                     return workers.getLast();
                 },
-                () -> started.newStrand(false),
+                started::newStrandOnFirstUse,
                 url -> world.openStore(url, name(), task -> {
                     if (!started.isDead()) {
                         task.run();

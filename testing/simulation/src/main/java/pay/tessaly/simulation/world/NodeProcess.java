@@ -38,6 +38,17 @@ final class NodeProcess {
         return strands.getLast();
     }
 
+    /** A thread that never blocks, and that starts with its first task, as a real node's background threads do. */
+    Executor newStrandOnFirstUse() {
+        List<Strand> made = new ArrayList<>();
+        return task -> {
+            if (made.isEmpty()) {
+                made.add(newStrand(false));
+            }
+            made.getFirst().execute(task);
+        };
+    }
+
     void die() {
         dead = true;
     }
