@@ -114,6 +114,8 @@ class OneLinkTest {
     @ParameterizedTest
     @ValueSource(ints = {10, 15, 40})
     void losingTwoZonesOfFiveIsolatesNobody(int nodes) {
+        // Among forty nodes, nested syncs would make some disk look slow, and its node unready.
+        time.keepSyncsApart();
         World zoned = new World(
                 time,
                 Shape.small(time).withNodes(nodes, 5).withShards(nodes / 2, 2).withReplicas(5, 5));
