@@ -226,7 +226,10 @@ class BackupIT {
                     .limit(CLIENTS)
                     .toList();
             try {
-                assertThat(tpay(0, "backup", "backup", url)).contains("Backed up cluster");
+                assertThat(tpay(2, "backup", "backup", "--since=first", url)).contains("must name a finished backup");
+                assertThat(tpay(0, "backup", "first", url)).contains("Backed up cluster");
+                assertThat(tpay(0, "backup", "backup", "--since=first", url)).contains("MB were new");
+                Folders.delete(folder.resolve("first"));
                 Thread.sleep(1000);
             } finally {
                 going.set(false);
@@ -267,7 +270,7 @@ class BackupIT {
     private void aDamagedBackupIsRefused() throws Exception {
         Path history;
         try (Stream<Path> files = Files.walk(folder.resolve("backup"))) {
-            history = files.filter(file -> file.endsWith("history"))
+            history = files.filter(file -> file.getParent().endsWith("segments"))
                     .max(Comparator.comparingLong(file -> file.toFile().length()))
                     .orElseThrow();
         }

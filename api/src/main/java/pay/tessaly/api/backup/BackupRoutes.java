@@ -1,11 +1,13 @@
 package pay.tessaly.api.backup;
 
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.api.AdminActs;
@@ -13,10 +15,13 @@ import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.cluster.replica.RemoteReplica;
+import pay.tessaly.cluster.store.SegmentId;
 import pay.tessaly.engine.backup.BackupBarrier;
 import pay.tessaly.engine.backup.BarrierQuery;
 import pay.tessaly.engine.backup.CutOrder;
@@ -38,7 +43,9 @@ public final class BackupRoutes {
             new Route("POST", "/v1/backup", Route.Access.ADMIN, exchange -> cutOnceLed(exchange, ELECTION_MS)),
             new Route("PUT", "/v1/backup/last", Route.Access.ADMIN, BackupRoutes::noteLast),
             new Route("GET", "/v1/backup/{shard}/image", Route.Access.ADMIN, BackupRoutes::image),
-            new Route("GET", "/v1/backup/{shard}/history", Route.Access.ADMIN, BackupRoutes::history));
+            new Route("GET", "/v1/backup/{shard}/history", Route.Access.ADMIN, BackupRoutes::history),
+            new Route("GET", "/v1/backup/{shard}/segments", Route.Access.ADMIN, BackupRoutes::segments),
+            new Route("GET", "/v1/backup/{shard}/segment", Route.Access.ADMIN, BackupRoutes::segment));
 
     private BackupRoutes() {}
 
@@ -123,15 +130,9 @@ public final class BackupRoutes {
 
     /** A history is the same on every replica, so any that has got far enough will do. */
     private static void history(Exchange exchange) {
-        Shard shard = shard(exchange);
-        long from = number(exchange, "from");
-        int replicaId = exchange.target().whole("slot", 0, shard.replicas() - 1, 0);
-        new RemoteReplica(
-                        exchange.reactor().router(),
-                        shard.id(),
-                        exchange.placement().address(shard.id(), replicaId))
+        replica(exchange)
                 .historyIfValid(
-                        from,
+                        number(exchange, "from"),
                         records -> exchange.run(() -> {
                             if (records == null || records.length == 0) {
                                 throw Problem.unavailable(
@@ -141,6 +142,41 @@ public final class BackupRoutes {
                             }
                             answer(exchange, records);
                         }));
+    }
+
+    private static void segments(Exchange exchange) {
+        exchange.requireLevel(FeatureLevel.V0_7);
+        replica(exchange)
+                .segments(
+                        number(exchange, "from"),
+                        listed -> pass(exchange, listed == null ? null : out -> out.list(listed, SegmentId::write)));
+    }
+
+    private static void segment(Exchange exchange) {
+        exchange.requireLevel(FeatureLevel.V0_7);
+        String digest = String.valueOf(exchange.target().parameter("digest"));
+        if (!digest.matches("[0-9a-f]{16}")) {
+            throw Problem.invalid("digest", "must be 16 hexadecimal digits");
+        }
+        var id = new SegmentId(number(exchange, "from"), number(exchange, "to"), HexFormat.fromHexDigitsToLong(digest));
+        replica(exchange)
+                .segmentPiece(id, exchange.target().whole("offset", 0, 999_999_999, 0), piece -> pass(exchange, piece));
+    }
+
+    private static void pass(Exchange exchange, @Nullable Encodable fromReplica) {
+        exchange.run(() -> {
+            if (fromReplica == null) {
+                throw Problem.unavailable("this replica doesn't answer");
+            }
+            answer(exchange, fromReplica.toBytes());
+        });
+    }
+
+    private static RemoteReplica replica(Exchange exchange) {
+        Shard shard = shard(exchange);
+        int replicaId = exchange.target().whole("slot", 0, shard.replicas() - 1, 0);
+        return new RemoteReplica(
+                exchange.reactor().router(), shard.id(), exchange.placement().address(shard.id(), replicaId));
     }
 
     private static Shard shard(Exchange exchange) {

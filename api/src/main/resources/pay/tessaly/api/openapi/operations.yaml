@@ -176,6 +176,27 @@ calls:
       - {name: from, in: query, required: true, schema: {$ref: Count}}
       - {name: slot, in: query, description: Which replica., schema: {type: integer, minimum: 0, maximum: 4}}
     answers: {200: BackupData}
+  GET /v1/backup/{shard}/segments:
+    operationId: listBackupSegments
+    summary: Up to 1,024 of a shard's sealed segments
+    description: For `tpay backup`.
+    path: {shard: {type: integer, minimum: 1}}
+    parameters:
+      - {name: from, in: query, required: true, schema: {$ref: Count}}
+      - {name: slot, in: query, description: Which replica., schema: {type: integer, minimum: 0, maximum: 4}}
+    answers: {200: BackupData}
+  GET /v1/backup/{shard}/segment:
+    operationId: readBackupSegment
+    summary: A piece of a sealed segment's file
+    description: For `tpay backup`.
+    path: {shard: {type: integer, minimum: 1}}
+    parameters:
+      - {name: from, in: query, required: true, schema: {$ref: Count}}
+      - {name: to, in: query, required: true, schema: {$ref: Count}}
+      - {name: digest, in: query, required: true, schema: {type: string, pattern: '^[0-9a-f]{16}$'}}
+      - {name: offset, in: query, schema: {$ref: Count}}
+      - {name: slot, in: query, description: Which replica., schema: {type: integer, minimum: 0, maximum: 4}}
+    answers: {200: BackupData}
   GET /v1/restore:
     operationId: getRestore
     summary: How far a restored cluster has caught up with the gateway

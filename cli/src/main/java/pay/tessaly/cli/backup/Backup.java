@@ -16,13 +16,17 @@ import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cli.local.AdminClient;
 import pay.tessaly.cli.local.CommandFailure;
+import pay.tessaly.cluster.config.NodeConfig;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.io.FileDisk;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.store.Format;
+import pay.tessaly.cluster.store.SealedCopy;
 import pay.tessaly.cluster.store.ShardFiles;
+import pay.tessaly.engine.backup.BackupSource;
 import pay.tessaly.engine.backup.Manifest;
 import pay.tessaly.engine.recovery.LaterGateways;
 
@@ -51,8 +55,15 @@ public final class Backup {
     /** The node in use. Any node serves any call, so the next takes over when one fails. */
     private final AtomicInteger inUse = new AtomicInteger();
 
+    private final EarlierBackup earlier;
+
     public Backup(List<AdminClient> nodes) {
+        this(nodes, EarlierBackup.none());
+    }
+
+    Backup(List<AdminClient> nodes, EarlierBackup earlier) {
         this.nodes = nodes;
+        this.earlier = earlier;
     }
 
     public Manifest into(Path folder) throws IOException {
@@ -68,32 +79,43 @@ public final class Backup {
         Disk disk = create(folder);
         Manifest manifest;
         try {
-            manifest = copyShards(disk);
+            manifest = copyShards(disk, folder);
         } finally {
             disk.delete(IMAGES);
         }
         Encoder bytes = new Encoder();
         manifest.write(bytes);
-        Format.BACKUP.write(disk, MANIFEST, bytes.list(BackupFile.allIn(folder), BackupFile::write));
+        earlier.syncLinks();
+        bytes.list(BackupFile.allIn(folder, earlier.taken()), BackupFile::write);
+        Format.BACKUP.write(disk, MANIFEST, isSealed(manifest) ? FeatureLevel.V0_7 : FeatureLevel.V0_2, bytes);
         report(manifest);
         return manifest;
     }
 
     /** A leader that changes takes its image with it, so the images are fetched first and the slow histories after. */
-    private Manifest copyShards(Disk disk) {
+    private Manifest copyShards(Disk disk, Path folder) {
         Manifest manifest = retry(_ -> {
             Manifest cut = Manifest.read(new Decoder(fetch("POST", "/v1/backup")));
             forEach(cut, part -> disk.replace(IMAGES + '/' + part.shard(), image(part)));
             return cut;
         });
-        forEach(
-                manifest,
-                part -> new ShardFiles(disk, part.shard())
-                        .write(
-                                requireNonNull(disk.read(IMAGES + '/' + part.shard())),
-                                part.taken().historyEnd(),
-                                history(manifest.placement().shard(part.shard()))));
+        forEach(manifest, part -> {
+            ShardFiles files = new ShardFiles(disk, part.shard());
+            byte[] image = requireNonNull(disk.read(IMAGES + '/' + part.shard()));
+            SealedCopy.Source replica = replicaOf(manifest.placement().shard(part.shard()));
+            if (isSealed(manifest)) {
+                new SealedCopy(files, replica, NodeConfig.LOG_SEGMENT_BYTES, name -> earlier.take(name, folder))
+                        .write(image, part.taken().historyEnd());
+            } else {
+                files.write(image, part.taken().historyEnd(), replica);
+            }
+        });
         return manifest;
+    }
+
+    /** A cluster that may still go back to an earlier release gets a backup that that release can restore. */
+    private static boolean isSealed(Manifest manifest) {
+        return manifest.placement().featureLevel().atLeast(FeatureLevel.V0_7);
     }
 
     /** The backup is good whatever comes of this. At worst, the alert about an old one fires. */
@@ -134,12 +156,14 @@ public final class Backup {
     }
 
     /** Stays with one replica until it fails. */
-    private ShardFiles.Source history(Shard shard) {
+    private SealedCopy.Source replicaOf(Shard shard) {
         int[] replicaId = {shard.id() % shard.replicas()};
-        return from -> retry(tries -> {
-            replicaId[0] = (replicaId[0] + Math.min(tries, 1)) % shard.replicas();
-            return fetch("GET", "/v1/backup/" + shard.id() + "/history?from=" + from + "&slot=" + replicaId[0]);
-        });
+        return new BackupSource(
+                shard.id(),
+                target -> retry(tries -> {
+                    replicaId[0] = (replicaId[0] + Math.min(tries, 1)) % shard.replicas();
+                    return fetch("GET", target + "&slot=" + replicaId[0]);
+                }));
     }
 
     private static void forEach(Manifest manifest, Consumer<Manifest.Part> action) {

@@ -11,6 +11,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -19,14 +20,25 @@ import pay.tessaly.cli.local.CommandFailure;
 
 /** What a manifest says of one file. A file's own checksums can't show that it belongs to another backup. */
 record BackupFile(String name, String sha256) implements Encodable {
-    static List<BackupFile> allIn(Path folder) throws IOException {
+    /** @param known those that have been read already, by name */
+    static List<BackupFile> allIn(Path folder, Map<String, BackupFile> known) throws IOException {
         List<BackupFile> found = new ArrayList<>();
         try (Stream<Path> files = Files.walk(folder.resolve("shards"))) {
             for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
-                found.add(new BackupFile(folder.relativize(file).toString(), sha256(file)));
+                String name = folder.relativize(file).toString();
+                BackupFile read = known.get(name);
+                found.add(read != null ? read : new BackupFile(name, sha256(file)));
             }
         }
         return found;
+    }
+
+    boolean isIn(Path folder) {
+        try {
+            return sha256(folder.resolve(name)).equals(sha256);
+        } catch (IOException _) {
+            return false;
+        }
     }
 
     void requireIn(Path folder) throws IOException {

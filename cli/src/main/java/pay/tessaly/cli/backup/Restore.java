@@ -3,15 +3,12 @@ package pay.tessaly.cli.backup;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import pay.tessaly.api.backup.RestoredSettings;
-import pay.tessaly.base.Decoder;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.Folders;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.io.FileDisk;
 import pay.tessaly.cluster.placement.Placement;
-import pay.tessaly.cluster.store.Format;
 import pay.tessaly.cluster.store.ShardFiles;
 import pay.tessaly.cluster.store.Snapshot;
 import pay.tessaly.engine.backup.Manifest;
@@ -25,17 +22,10 @@ public final class Restore {
     private final Manifest manifest;
 
     public Restore(Path folder) throws IOException {
-        if (!Files.exists(folder.resolve(Backup.MANIFEST))) {
-            throw new CommandFailure(folder + " is not a backup or an archive, or the backup didn't finish");
-        }
+        BackupContents contents = BackupContents.read(folder);
         backup = FileDisk.readOnly(folder);
-        Decoder saved = Format.BACKUP.read(backup, Backup.MANIFEST);
-        if (saved == null) {
-            throw new CommandFailure("the backup's manifest is damaged");
-        }
-        manifest = Manifest.read(saved);
-        // A manifest of release 0.2 lists no files, and is held to its images and the lengths of its histories alone.
-        for (BackupFile file : saved.remaining() > 0 ? saved.list(BackupFile::read) : List.<BackupFile>of()) {
+        manifest = contents.manifest();
+        for (BackupFile file : contents.files()) {
             file.requireIn(folder);
         }
         manifest.parts().forEach(this::requireOwnImage);

@@ -46,6 +46,13 @@ final class Export {
     /** See {@link LogMending}. Since V0_6. */
     static final int SALVAGE = 28;
 
+    /** These four are {@link FileExport}'s. */
+    static final int SEGMENTS = 29;
+
+    static final int SEGMENT_PIECE = 30;
+    static final int RUNS = 31;
+    static final int RUN_PIECE = 32;
+
     private static final long KEEP_UNUSED_MS = 10_000;
 
     private final Loop loop;
@@ -53,6 +60,7 @@ final class Export {
     private final int shard;
     private final ShardStore store;
     private final ReadAhead readAhead;
+    private final FileExport files;
     private final Consumer<LogPosition> onCommitted;
     private final BooleanSupplier isSoundVoter;
 
@@ -76,6 +84,7 @@ final class Export {
         this.shard = shard;
         this.store = store;
         readAhead = new ReadAhead(store::readHistory, store::readPieces);
+        files = new FileExport(loop, store.copies());
     }
 
     void leave(@Nullable HandoffState last) {
@@ -154,6 +163,10 @@ final class Export {
                         .whenDurable(
                                 () -> reply.accept(known ? new Answer.Ok(new byte[0]) : Answer.unavailable("not yet")));
             }
+            case SEGMENTS -> files.listSegments(request, reply);
+            case SEGMENT_PIECE -> files.serveSegment(request, reply);
+            case RUNS -> files.listRuns(reply);
+            case RUN_PIECE -> files.serveRun(request, reply);
             case KEPT_STATE -> reply.accept(handOver(request.count(), request.count() - 1));
             default -> throw MalformedException.unknown("fetch", type);
         }
@@ -177,6 +190,7 @@ final class Export {
     }
 
     void tick() {
+        files.tick();
         if (loop.nowMs() - usedMs > KEEP_UNUSED_MS) {
             snapshots.clear();
             readAhead.clear();

@@ -1,22 +1,31 @@
 package pay.tessaly.cluster.replica;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.Lineage;
+import pay.tessaly.cluster.store.RunId;
+import pay.tessaly.cluster.store.SegmentId;
+import pay.tessaly.cluster.store.SegmentPiece;
 import pay.tessaly.cluster.store.ShardStore;
 import pay.tessaly.cluster.store.Snapshot;
 
 /**
  * Copies a peer's state. The history is the same everywhere, so only the missing end is fetched. The snapshot is asked
  * for last, so that the leader still has the log after it.
+ *
+ * <p>Sealed segments and the index come as files. Whatever lies before, between and after the peer's intact segments comes as records.
  */
 final class Import {
     private static final Logger LOG = LoggerFactory.getLogger(Import.class);
@@ -30,6 +39,7 @@ final class Import {
     private final RemoteReplica source;
     private final ShardStore store;
     private final boolean isTiered;
+    private final boolean takesFiles;
     private final Consumer<@Nullable Snapshot> done;
     private final List<byte[]> unwritten = new ArrayList<>();
     private long copiedUpTo;
@@ -56,6 +66,7 @@ final class Import {
         pacer = new CopyPacer(paced);
         isTiered = Tiering.isUsed(reactor.view().newest());
 
+        takesFiles = reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_7);
         this.source = new RemoteReplica(reactor.router(), shard, source);
         this.store = store;
         this.copiedUpTo = Math.max(copiedUpTo, store.startCopy());
@@ -84,7 +95,7 @@ final class Import {
     /** Of what the peer has evicted, this replica takes no more than the peer has kept. */
     private void copyOutlines() {
         if (!isTiered) {
-            copyHistory();
+            copyFiles();
             return;
         }
         long askedMs = loop.nowMs();
@@ -99,21 +110,132 @@ final class Import {
             copiedUpTo = Math.max(copiedUpTo, store.cold().end());
             writingUpTo = copiedUpTo;
             fetchedUpTo = copiedUpTo;
-            copyHistory();
+            copyFiles();
         }));
+    }
+
+    private void copyFiles() {
+        if (takesFiles) {
+            listSegments(0);
+        } else {
+            copyHistory();
+        }
+    }
+
+    private void listSegments(long after) {
+        long from = Math.max(Math.max(after, fetchedUpTo), store.copies().segmentsEnd());
+        source.segments(from, ifAnswered((List<SegmentId> listed) -> {
+            if (listed.isEmpty()) {
+                whenAllWritten(() -> source.runs(ifAnswered(this::copyIndex)));
+            } else {
+                copySegments(new ArrayDeque<>(listed), listed.getLast().to());
+            }
+        }));
+    }
+
+    private void copySegments(Queue<SegmentId> listed, long listedUpTo) {
+        SegmentId next = listed.peek();
+        long askedMs = loop.nowMs();
+        if (next == null) {
+            listSegments(listedUpTo);
+        } else if (fetchedUpTo < next.from()) {
+            copyPiece(next.from(), bytes -> {
+                if (bytes == 0) {
+                    done.accept(null);
+                } else {
+                    pace(askedMs, bytes, () -> copySegments(listed, listedUpTo));
+                }
+            });
+        } else {
+            copySegment(listed.remove(), new SegmentPiece.Assembly(), () -> copySegments(listed, listedUpTo));
+        }
+    }
+
+    /** One that the peer finds damaged is left out, and so comes as records before the next. It is written while the next is fetched. */
+    private void copySegment(SegmentId id, SegmentPiece.Assembly file, Runnable then) {
+        long askedMs = loop.nowMs();
+        source.segmentPiece(id, file.size(), pacer.pieceBytes(), ifAnswered((SegmentPiece piece) -> {
+            pacer.onFetched(loop.nowMs() - askedMs);
+            if (!file.add(piece)) {
+                then.run();
+            } else if (!file.isWhole()) {
+                pace(askedMs, piece.bytes().length, () -> copySegment(id, file, then));
+            } else {
+                whenAllWritten(() -> {
+                    writeSegment(id, file.bytes());
+                    pace(askedMs, piece.bytes().length, then);
+                });
+            }
+        }));
+    }
+
+    private void writeSegment(SegmentId id, byte[] file) {
+        fetchedUpTo = id.to();
+        writingUpTo = id.to();
+        Runnable written = beginWrite(file.length);
+        store.copies().writeSegment(id, file, isHere -> {
+            if (isHere) {
+                written.run();
+            } else if (!stopped) {
+                done.accept(null);
+            }
+        });
+    }
+
+    /** A replica that lacks only a little of the history reads that for its keys, which is less work than a copy of the whole index. */
+    private void copyIndex(List<RunId> runs) {
+        long lackingBytes = runs.isEmpty() ? 0 : runs.getLast().upTo() - store.startCopy();
+        if (lackingBytes > runs.stream().mapToLong(RunId::bytes).sum()) {
+            copyRuns(new ArrayDeque<>(runs), 0, new ArrayList<>());
+        } else {
+            copyHistory();
+        }
+    }
+
+    /** @param pieces those of the first run that have yet to be written, which start at this offset */
+    private void copyRuns(Queue<RunId> runs, long offset, List<byte[]> pieces) {
+        RunId run = runs.peek();
+        if (run == null) {
+            copyHistory();
+            return;
+        }
+        long askedMs = loop.nowMs();
+        long from = offset + pieces.stream().mapToLong(piece -> piece.length).sum();
+        source.runPiece(run, from, pacer.pieceBytes(), ifAnswered((byte[] piece) -> {
+            pacer.onFetched(loop.nowMs() - askedMs);
+            pieces.add(piece);
+            long end = from + piece.length;
+            if (end < run.bytes() && end - offset < ReadAhead.STRETCH_BYTES) {
+                pace(askedMs, piece.length, () -> copyRuns(runs, offset, pieces));
+                return;
+            }
+            whenWritten(() -> {
+                store.copies().writeRun(run, offset, pieces, beginWrite(end - offset));
+                if (end == run.bytes()) {
+                    runs.remove();
+                }
+                pace(askedMs, piece.length, () -> copyRuns(runs, end == run.bytes() ? 0 : end, new ArrayList<>()));
+            });
+        }));
+    }
+
+    private void pace(long askedMs, int bytes, Runnable next) {
+        long pauseMs = askedMs + pacer.periodMs(bytes) - loop.nowMs();
+        if (pauseMs > 0) {
+            loop.schedule(pauseMs, next);
+        } else {
+            next.run();
+        }
     }
 
     /** The next stretch is fetched while the last is written. */
     private void copyHistory() {
         long askedMs = loop.nowMs();
-        copyPiece(bytes -> {
-            long pauseMs = askedMs + pacer.periodMs(bytes) - loop.nowMs();
+        copyPiece(Long.MAX_VALUE, bytes -> {
             if (bytes <= Export.PIECE_BYTES / 2) {
                 whenAllWritten(() -> source.snapshot(ifAnswered(this::finish)));
-            } else if (pauseMs > 0) {
-                loop.schedule(pauseMs, this::copyHistory);
             } else {
-                copyHistory();
+                pace(askedMs, bytes, this::copyHistory);
             }
         });
     }
@@ -136,7 +258,7 @@ final class Import {
 
     private void finish(Snapshot snapshot) {
         if (fetchedUpTo < snapshot.historyEnd()) {
-            copyPiece(bytes -> {
+            copyPiece(Long.MAX_VALUE, bytes -> {
                 if (bytes == 0) {
                     done.accept(null);
                 } else {
@@ -148,11 +270,15 @@ final class Import {
         }
     }
 
-    /** @param then given the piece's size, once there is room for the next */
-    private void copyPiece(IntConsumer then) {
+    /**
+     * @param upTo the end of a record, after which nothing is taken
+     * @param then given the piece's size, once there is room for the next
+     */
+    private void copyPiece(long upTo, IntConsumer then) {
         long askedMs = loop.nowMs();
-        Consumer<byte @Nullable []> onPiece = ifAnswered((byte[] records) -> {
+        Consumer<byte @Nullable []> onPiece = ifAnswered((byte[] sent) -> {
             pacer.onFetched(loop.nowMs() - askedMs);
+            byte[] records = sent.length > upTo - fetchedUpTo ? Arrays.copyOf(sent, (int) (upTo - fetchedUpTo)) : sent;
             unwritten.add(records);
             fetchedUpTo += records.length;
             if (fetchedUpTo - writingUpTo + Export.PIECE_BYTES / 2 < ReadAhead.STRETCH_BYTES) {
@@ -168,13 +294,18 @@ final class Import {
     }
 
     private void write() {
-        long startedMs = loop.nowMs();
         List<byte[]> pieces = List.copyOf(unwritten);
         unwritten.clear();
         writingUpTo = fetchedUpTo;
+        store.writeHistory(copiedUpTo, pieces, beginWrite(writingUpTo - copiedUpTo));
+    }
+
+    /** Returns what to run once that many bytes are durable. */
+    private Runnable beginWrite(long bytes) {
+        long startedMs = loop.nowMs();
         writing = true;
-        store.writeHistory(copiedUpTo, pieces, () -> {
-            pacer.onWritten(loop.nowMs() - startedMs, writingUpTo - copiedUpTo);
+        return () -> {
+            pacer.onWritten(loop.nowMs() - startedMs, bytes);
             copiedUpTo = writingUpTo;
             writing = false;
             Runnable next = afterWrite;
@@ -182,7 +313,7 @@ final class Import {
             if (next != null && !stopped) {
                 next.run();
             }
-        });
+        };
     }
 
     private void whenAllWritten(Runnable task) {

@@ -12,7 +12,10 @@ import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.store.Lineage;
 import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.QuorumMark;
+import pay.tessaly.cluster.store.RunId;
 import pay.tessaly.cluster.store.Salvage;
+import pay.tessaly.cluster.store.SegmentId;
+import pay.tessaly.cluster.store.SegmentPiece;
 import pay.tessaly.cluster.store.Snapshot;
 
 /** Reads from one replica's {@link Export}. Each call gives null if the replica stops answering. */
@@ -30,6 +33,42 @@ public record RemoteReplica(Router router, int shard, String address) {
     /** See {@link pay.tessaly.cluster.store.ColdTier#readOutline}. */
     void outline(long position, long to, Consumer<byte @Nullable []> then) {
         fetch(out -> out.number(Export.OUTLINE).number(position).number(to), then);
+    }
+
+    /** Some of its sealed segments that start at or after a position, in their order. From level V0_7 on, as are the next three. */
+    public void segments(long from, Consumer<@Nullable List<SegmentId>> then) {
+        fetch(
+                out -> out.number(Export.SEGMENTS).number(from),
+                bytes -> then.accept(bytes == null ? null : new Decoder(bytes).list(SegmentId::read)));
+    }
+
+    public void segmentPiece(SegmentId id, int offset, Consumer<@Nullable SegmentPiece> then) {
+        segmentPiece(id, offset, Export.PIECE_BYTES, then);
+    }
+
+    void segmentPiece(SegmentId id, int offset, int maxBytes, Consumer<@Nullable SegmentPiece> then) {
+        fetch(
+                out -> {
+                    id.write(out.number(Export.SEGMENT_PIECE));
+                    out.number(offset).number(maxBytes);
+                },
+                bytes -> then.accept(bytes == null ? null : SegmentPiece.read(new Decoder(bytes))));
+    }
+
+    /** The runs of its index, which it keeps for as long as their pieces are asked for. */
+    void runs(Consumer<@Nullable List<RunId>> then) {
+        fetch(
+                out -> out.number(Export.RUNS),
+                bytes -> then.accept(bytes == null ? null : new Decoder(bytes).list(RunId::read)));
+    }
+
+    void runPiece(RunId run, long offset, int maxBytes, Consumer<byte @Nullable []> then) {
+        fetch(
+                out -> {
+                    run.write(out.number(Export.RUN_PIECE));
+                    out.number(offset).number(maxBytes);
+                },
+                then);
     }
 
     /** Gives nothing if there is no answer. From level V0_3 on. */

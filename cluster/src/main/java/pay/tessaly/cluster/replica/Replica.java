@@ -317,6 +317,7 @@ final class Replica {
         }
         // A log that has the snapshot's entry may have later commits too, so it must not be thrown away.
         if (snapshot == null || store.log().has(snapshot.applied()) || (voter != null && voter.isLeader())) {
+            store.copies().dropRuns();
             return;
         }
         LOG.info(

@@ -102,6 +102,10 @@ final class IndexRun {
         return name;
     }
 
+    RunId id() {
+        return new RunId(layout.from, layout.upTo, file.size());
+    }
+
     Layout layout() {
         return layout;
     }

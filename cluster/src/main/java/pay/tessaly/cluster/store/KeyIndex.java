@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.store;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -21,6 +23,8 @@ import pay.tessaly.cluster.host.Disk;
  * <p>The shard's worker changes it, while its loop calls {@link #find}.
  */
 final class KeyIndex {
+    private static final Logger LOG = LoggerFactory.getLogger(KeyIndex.class);
+
     /** A run is merged with the newer ones unless it is over this many times as large as they are. */
     private static final int SIZE_RATIO = 2;
 
@@ -36,6 +40,7 @@ final class KeyIndex {
     private final FilterMemory memory;
     private final String folder;
     private final KeyHash hashing;
+    private final CopiedRuns copies;
 
     /** Oldest first. Only the worker changes it, and holds the lock then. */
     private final List<IndexRun> runs = new ArrayList<>();
@@ -50,11 +55,13 @@ final class KeyIndex {
         this.disk = disk;
         this.folder = folder;
         this.hashing = hashing;
+        copies = new CopiedRuns(disk, folder + "-copy");
     }
 
     /** @throws CorruptException if a run is damaged */
     void open() {
         close();
+        copies.delete();
         List<String> unused = new ArrayList<>();
         Map<Long, Long> longest = new HashMap<>();
         for (String file : disk.list(folder)) {
@@ -111,6 +118,55 @@ final class KeyIndex {
 
     long coveredUpTo() {
         return runs.isEmpty() ? HistoryFile.START : runs.getLast().layout().upTo();
+    }
+
+    /** Oldest first. For the worker. */
+    List<RunId> runs() {
+        return runs.stream().map(IndexRun::id).toList();
+    }
+
+    CopiedRuns copies() {
+        return copies;
+    }
+
+    /**
+     * Puts a peer's runs in the place of its own, if they cover more. Either set is right, so a crash may leave any mixture of them.
+     *
+     * @param checkpointedEnd of the durable checkpoint, which no run may pass
+     * @throws CorruptException if one is damaged
+     */
+    void adoptCopies(long checkpointedEnd) {
+        if (copies.coveredUpTo() > coveredUpTo() && copies.coveredUpTo() <= checkpointedEnd) {
+            List<IndexRun> old = List.copyOf(runs);
+            List<IndexRun> adopted = openCopies();
+            synchronized (this) {
+                stopMerges();
+                runs.clear();
+                runs.addAll(adopted);
+            }
+            old.forEach(IndexRun::close);
+            LOG.info("{} is a peer's as far as byte {}", folder, coveredUpTo());
+            List<String> used = adopted.stream().map(IndexRun::name).toList();
+            disk.list(folder).stream()
+                    .map(file -> folder + '/' + file)
+                    .filter(name -> !used.contains(name))
+                    .forEach(disk::delete);
+        }
+        copies.delete();
+    }
+
+    private List<IndexRun> openCopies() {
+        List<IndexRun> opened = new ArrayList<>();
+        try {
+            for (RunId run : copies.whole()) {
+                disk.rename(copies.nameOf(run), nameOf(run));
+                opened.add(IndexRun.open(disk, memory, nameOf(run), hashing, run.from(), run.upTo()));
+            }
+        } catch (CorruptException damage) {
+            opened.forEach(IndexRun::close);
+            throw damage;
+        }
+        return opened;
     }
 
     /** Takes the keys of the stretch that comes next. They are durable on return. */
@@ -171,6 +227,10 @@ final class KeyIndex {
         return new IndexRunWriter(disk, memory, nameOf(from, upTo), new IndexRun.Layout(hashing, from, upTo, entries));
     }
 
+    String nameOf(RunId run) {
+        return nameOf(run.from(), run.upTo());
+    }
+
     private String nameOf(long from, long upTo) {
         return folder + '/' + from + '-' + upTo;
     }
@@ -181,10 +241,14 @@ final class KeyIndex {
         runs.removeAll(old);
     }
 
-    synchronized void close() {
-        isOpen = false;
+    private void stopMerges() {
         merges.forEach(merge -> merge.output().close());
         merges.clear();
+    }
+
+    synchronized void close() {
+        isOpen = false;
+        stopMerges();
         runs.forEach(IndexRun::close);
         runs.clear();
     }

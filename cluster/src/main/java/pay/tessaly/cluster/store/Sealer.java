@@ -16,12 +16,6 @@ import java.util.function.Supplier;
  * <p>It is used on the replica's loop, and does its work on the shard's worker.
  */
 final class Sealer {
-    /** As the archive cuts a history. */
-    private static final int SEGMENTS_PER_LOG_SEGMENT = 4;
-
-    private static final int LEAST_SEGMENT_BYTES = 1 << 10;
-    private static final int LEAST_BLOCKS = 4;
-
     /** The end of a history is read often, by the outbox, reconciliation and clients. So this much of it stays uncompressed. */
     private static final int UNSEALED_LOG_SEGMENTS = 2;
 
@@ -46,7 +40,7 @@ final class Sealer {
         this.scrubber = scrubber;
         turns = storage.sealingTurns();
         int logSegmentBytes = storage.wal().segmentBytes();
-        segmentBytes = Math.max(LEAST_SEGMENT_BYTES, logSegmentBytes / SEGMENTS_PER_LOG_SEGMENT);
+        segmentBytes = SegmentDraft.segmentBytes(logSegmentBytes);
         unsealedBytes = (long) UNSEALED_LOG_SEGMENTS * logSegmentBytes;
     }
 
@@ -63,7 +57,7 @@ final class Sealer {
         }
         sealedUpTo = file.get().nextUnsealed(sealedUpTo);
         long from = sealedUpTo;
-        long reach = (from / segmentBytes + 1) * segmentBytes;
+        long reach = SegmentDraft.reach(from, segmentBytes);
         List<SegmentId> next = segments.from(from, 1);
         long gapEnd = next.isEmpty() ? Long.MAX_VALUE : next.getFirst().from();
         // A gap may be a lost segment, which mustn't wait for the history to grow.
@@ -84,9 +78,9 @@ final class Sealer {
     }
 
     private SegmentDraft.Finished compress(long from, long reach, long upTo) {
-        SegmentDraft draft = new SegmentDraft(from, Math.min(SegmentDraft.BLOCK_BYTES, segmentBytes / LEAST_BLOCKS));
+        SegmentDraft draft = new SegmentDraft(from, SegmentDraft.blockBytes(segmentBytes));
         while (draft.to() < reach) {
-            draft.add(file.get().records(draft.to(), upTo, HistoryFile.MAX_RECORD_BYTES), reach);
+            draft.add(file.get().records(draft.to(), upTo, HistoryFile.MAX_RECORD_BYTES), 0, reach);
         }
         return draft.finish();
     }

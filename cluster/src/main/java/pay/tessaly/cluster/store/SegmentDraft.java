@@ -17,6 +17,12 @@ final class SegmentDraft {
     /** The file is kept in parts of about this size, since the collector pauses sooner for very large arrays. */
     private static final int PART_BYTES = 256 << 10;
 
+    /** As the archive cuts a history. */
+    private static final int SEGMENTS_PER_LOG_SEGMENT = 4;
+
+    private static final int LEAST_SEGMENT_BYTES = 1 << 10;
+    private static final int LEAST_BLOCKS = 4;
+
     /** A file, in parts. */
     record Finished(SegmentId id, List<byte[]> parts) {}
 
@@ -35,14 +41,28 @@ final class SegmentDraft {
         digest.update(new Encoder().number(from).toBytes());
     }
 
+    /** Only the simulation has other sizes than 4 MiB. */
+    static int segmentBytes(int logSegmentBytes) {
+        return Math.max(LEAST_SEGMENT_BYTES, logSegmentBytes / SEGMENTS_PER_LOG_SEGMENT);
+    }
+
+    static int blockBytes(int segmentBytes) {
+        return Math.min(BLOCK_BYTES, segmentBytes / LEAST_BLOCKS);
+    }
+
+    /** The segment from here ends with the first record that reaches this position. */
+    static long reach(long from, int segmentBytes) {
+        return (from / segmentBytes + 1) * segmentBytes;
+    }
+
     /** Where the next record goes. */
     long to() {
         return to;
     }
 
     /** Takes whole records with plain checksums, up to the first that reaches a position. */
-    void add(byte[] records, long reach) {
-        for (int at = 0, end; at < records.length && to < reach; at = end) {
+    void add(byte[] records, int offset, long reach) {
+        for (int at = offset, end; at < records.length && to < reach; at = end) {
             end = Frames.end(records, at, records.length);
             filling.raw(records, at, end - at);
             to += end - at;

@@ -226,8 +226,8 @@ final class SegmentFolder {
     }
 
     /** Writes, syncs and publishes. */
-    boolean put(SegmentId id, byte[] whole) {
-        writeDraft(id, List.of(whole));
+    boolean put(SegmentId id, List<byte[]> parts) {
+        writeDraft(id, parts);
         return publish(id);
     }
 

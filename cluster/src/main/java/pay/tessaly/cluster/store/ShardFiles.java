@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.store;
 
+import java.util.Arrays;
+import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.CorruptException;
@@ -32,7 +34,7 @@ public record ShardFiles(Disk disk, int shard, int assignment) {
         Disk.File file = disk.open(history());
         try {
             file.write(0, Format.HISTORY.header().array(), (int) START);
-            for (long position = outlines().end(); position < historyEnd; ) {
+            for (long position = Math.max(outlines().end(), segments().end()); position < historyEnd; ) {
                 byte[] records = source.recordsFrom(position);
                 int length = intactBytes(records, (int) Math.min(records.length, historyEnd - position), position);
                 file.write(position, records, length);
@@ -82,10 +84,31 @@ public record ShardFiles(Disk disk, int shard, int assignment) {
             for (Outlines copies = target.outlines(); copies.end() < own.end(); ) {
                 copies.put(own.fileAt(copies.end()));
             }
+            copySegmentsTo(target.segments());
             target.write(checkpoint.image(), checkpoint.historyEnd(), position -> file.read(position, PIECE_BYTES));
         } finally {
             file.close();
         }
+    }
+
+    private void copySegmentsTo(SegmentFolder copies) {
+        SegmentFolder own = segments();
+        for (SegmentId id : own.from(START, Integer.MAX_VALUE)) {
+            byte[] whole = own.fileOf(id);
+            if (whole == null || id.from() != copies.end()) {
+                throw new CorruptException(own.nameOf(id) + " is damaged, or the segment before it is missing");
+            }
+            copies.put(id, List.of(whole));
+        }
+    }
+
+    /** The whole records that these bytes start with: at least one. */
+    byte[] intact(byte[] records, long position) {
+        return Arrays.copyOf(records, intactBytes(records, records.length, position));
+    }
+
+    private SegmentFolder segments() {
+        return SegmentFolder.offline(disk, shard);
     }
 
     private int intactBytes(byte[] records, int length, long position) {

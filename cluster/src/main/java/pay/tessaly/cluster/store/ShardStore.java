@@ -53,6 +53,7 @@ public final class ShardStore {
     private final FetchedPages fetched;
     private final ColdTier cold;
     private final Sealer sealer;
+    private final FileCopies copies;
     private final List<Runnable> awaitingCheckpoint = new ArrayList<>();
 
     /** Until it is loaded. */
@@ -89,6 +90,7 @@ public final class ShardStore {
         fetched = new FetchedPages(shard, custody.loop(), storage.segments());
         cold = new ColdTier(this::file, jobs, scrubber, fetched);
         sealer = new Sealer(this::file, jobs, scrubber, storage);
+        copies = new FileCopies(this::file, jobs, storage.disk());
     }
 
     /**
@@ -172,7 +174,11 @@ public final class ShardStore {
         state.applied = snapshot.applied();
         state.appliedMark = snapshot.mark();
         log.raiseTerm(snapshot.applied().term());
-        save(snapshot, () -> file().indexUpTo(snapshot.historyEnd()), () -> {
+        Runnable indexing = () -> {
+            file().index().adoptCopies(snapshot.historyEnd());
+            file().indexUpTo(snapshot.historyEnd());
+        };
+        save(snapshot, indexing, () -> {
             wal.note(shard, state.tail());
             history = new History(file(), jobs, snapshot.historyEnd(), fetched);
             then.accept(snapshot.image());
@@ -212,6 +218,10 @@ public final class ShardStore {
     private History reclaimed() {
         custody.reclaim();
         return requireNonNull(history);
+    }
+
+    public FileCopies copies() {
+        return copies;
     }
 
     public ColdTier cold() {
@@ -425,6 +435,7 @@ public final class ShardStore {
     public void close() {
         sealer.endTurn();
         jobs.stop(() -> {
+            copies.closeLent();
             if (stored != null) {
                 stored.close();
             }

@@ -66,7 +66,7 @@ class SegmentsTest {
     private SegmentId seal(int first, int after) {
         SegmentDraft draft = new SegmentDraft(positions.get(first), SegmentDraft.BLOCK_BYTES);
         while (draft.to() < positions.get(after)) {
-            draft.add(stored.records(draft.to(), end, 1), positions.get(after));
+            draft.add(stored.records(draft.to(), end, 1), 0, positions.get(after));
         }
         SegmentDraft.Finished sealed = draft.finish();
         stored.segments().writeDraft(sealed.id(), sealed.parts());

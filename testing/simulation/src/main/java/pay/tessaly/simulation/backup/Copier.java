@@ -8,8 +8,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.cluster.store.SealedCopy;
 import pay.tessaly.cluster.store.ShardFiles;
+import pay.tessaly.engine.backup.BackupSource;
 import pay.tessaly.engine.backup.Manifest;
 import pay.tessaly.simulation.restore.TotalLoss;
 import pay.tessaly.simulation.world.Machine;
@@ -107,19 +110,40 @@ final class Copier implements Copies {
 
     /** Adds the histories, which can be fetched at any later time. */
     Disk write(Copy copy) {
+        Disk none = MemoryDisk.spare(world.time());
+        return write(
+                copy, isSealed(copy) && copies.size() > 1 ? write(world.time().any(copies), none) : none);
+    }
+
+    private static boolean isSealed(Copy copy) {
+        return copy.manifest.placement().featureLevel().atLeast(FeatureLevel.V0_7);
+    }
+
+    private Disk write(Copy copy, Disk other) {
         Disk disk = MemoryDisk.spare(world.time());
         for (Manifest.Part part : copy.manifest.parts()) {
-            String history = "/v1/backup/" + part.shard() + "/history?slot="
-                    + world.time().random().nextLong(3) + "&from=";
-            new ShardFiles(disk, part.shard())
-                    .write(
-                            requireNonNull(copy.images.get(part.shard())),
-                            part.taken().historyEnd(),
-                            from -> world.client()
-                                    .get(history + from)
-                                    .path("data")
-                                    .binaryValue());
+            String slot = "&slot=" + world.time().random().nextLong(3);
+            var source = new BackupSource(
+                    part.shard(),
+                    target -> world.client().get(target + slot).path("data").binaryValue());
+            ShardFiles files = new ShardFiles(disk, part.shard());
+            byte[] image = requireNonNull(copy.images.get(part.shard()));
+            if (isSealed(copy)) {
+                new SealedCopy(files, source, world.shape().logSegmentBytes(), name -> share(name, other, disk))
+                        .write(image, part.taken().historyEnd());
+            } else {
+                files.write(image, part.taken().historyEnd(), source);
+            }
         }
         return disk;
+    }
+
+    private boolean share(String name, Disk from, Disk to) {
+        byte[] file = from.read(name);
+        if (file != null) {
+            to.replace(name, file);
+            world.time().count("segments that backups share", 1);
+        }
+        return file != null;
     }
 }

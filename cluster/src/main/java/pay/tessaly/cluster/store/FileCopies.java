@@ -1,0 +1,107 @@
+package pay.tessaly.cluster.store;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.host.Disk;
+
+/**
+ * Gives one replica's sealed segments and index runs to a peer, and takes a peer's. Neither kind of file ever changes, and each is valid on
+ * every replica of the shard. So a copy needn't compress the history again, or read it for its keys. It is used on the replica's loop.
+ */
+public final class FileCopies {
+    private final Supplier<HistoryFile> file;
+    private final Jobs jobs;
+    private final Disk disk;
+
+    /** The runs that peers are copying. An open file outlasts the merge that deletes it. Only the worker uses this. */
+    private final Map<RunId, Disk.File> lent = new HashMap<>();
+
+    FileCopies(Supplier<HistoryFile> file, Jobs jobs, Disk disk) {
+        this.file = file;
+        this.jobs = jobs;
+        this.disk = disk;
+    }
+
+    /** The first so many that start at or after a position. */
+    public List<SegmentId> segmentsFrom(long position, int most) {
+        return file.get().segments().from(position, most);
+    }
+
+    /** No segment here goes beyond this. */
+    public long segmentsEnd() {
+        return file.get().segments().end();
+    }
+
+    /** @param then given the whole file, or null if it is damaged or gone */
+    public void readSegment(SegmentId id, Consumer<byte @Nullable []> then) {
+        jobs.get(() -> Optional.ofNullable(file.get().segments().fileOf(id)), whole -> then.accept(whole.orElse(null)));
+    }
+
+    /** @param then told whether it is durable here. It isn't if the file is damaged, or this replica has sealed those records itself */
+    public void writeSegment(SegmentId id, byte[] whole, Consumer<Boolean> then) {
+        SegmentFolder segments = file.get().segments();
+        jobs.get(() -> SegmentFile.isIntact(id, whole), isIntact -> {
+            if (isIntact) {
+                jobs.runInTurn(() -> segments.writeDraft(id, List.of(whole)));
+                jobs.get(() -> segments.publish(id), then);
+            } else {
+                then.accept(false);
+            }
+        });
+    }
+
+    /** Lists the index's runs, oldest first, and keeps them readable until {@link #endLoans}. */
+    public void lendIndex(Consumer<List<RunId>> then) {
+        jobs.get(
+                () -> {
+                    KeyIndex index = file.get().index();
+                    List<RunId> runs = index.runs();
+                    runs.forEach(run -> lent.computeIfAbsent(run, _ -> disk.open(index.nameOf(run))));
+                    return runs;
+                },
+                then);
+    }
+
+    /** @param then given up to so many pieces in a row, and none if the run is no longer lent */
+    public void readRun(RunId run, long offset, int pieceBytes, int count, Consumer<List<byte[]>> then) {
+        jobs.get(
+                () -> {
+                    List<byte[]> pieces = new ArrayList<>();
+                    Disk.File open = lent.get(run);
+                    for (long at = offset;
+                            open != null && at < run.bytes() && pieces.size() < count;
+                            at += pieceBytes) {
+                        pieces.add(open.read(at, (int) Math.min(pieceBytes, run.bytes() - at)));
+                    }
+                    return pieces;
+                },
+                then);
+    }
+
+    public void endLoans() {
+        jobs.run(this::closeLent, () -> {});
+    }
+
+    /** On the worker. */
+    void closeLent() {
+        lent.values().forEach(Disk.File::close);
+        lent.clear();
+    }
+
+    /** Pieces of a peer's run, in their order. The run is used once it is whole, and a snapshot that covers it has been installed. */
+    public void writeRun(RunId run, long offset, List<byte[]> pieces, Runnable then) {
+        jobs.runInTurn(() -> file.get().index().copies().write(run, offset, pieces));
+        jobs.run(() -> {}, then);
+    }
+
+    /** Deletes the runs that were copied and not used. */
+    public void dropRuns() {
+        jobs.run(() -> file.get().index().copies().delete(), () -> {});
+    }
+}
