@@ -6,3 +6,4 @@ plant hash-taken-for-key colliding-ids store/History 'item.key().equals(key)' 'i
 plant collision-ends-look-up colliding-ids store/IndexRun 'entries[at] > hash' 'entries[at] >= hash'
 plant collision-replaces-key colliding-ids store/RecentKeys 'recordAt(at, key, hash) == null' 'slots[at] != hash'
 plant index-forgets-before-it-has colliding-ids store/History 'earlier = keys;' ''
+plant cold-id-waits-for-ever cold-ids store/PageWaits '>= PATIENCE_MS' '>= Long.MAX_VALUE'

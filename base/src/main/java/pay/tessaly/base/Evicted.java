@@ -4,6 +4,7 @@ import java.util.function.Consumer;
 
 /**
  * A record's value was asked for, and only the archive's store has it. Its fetch has begun, so the same read succeeds a little later.
+ * A {@linkplain ShardHistory#prefetch page of the index} that isn't cached is awaited in the same way.
  * A request that meets this is run again by itself. Any other work of a leader must catch it, and a command must never meet it.
  */
 public final class Evicted extends RuntimeException {

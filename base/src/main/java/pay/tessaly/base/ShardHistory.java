@@ -61,6 +61,13 @@ public interface ShardHistory {
     @Nullable
     Item find(String key);
 
+    /**
+     * For a leader's request that is about to {@link #find} this key, and has changed nothing yet.
+     *
+     * @throws Evicted if the index would have to wait for the disk, which has now been asked
+     */
+    default void prefetch(String key) {}
+
     /** The record at a position that this history gave out. */
     Item read(long position);
 

@@ -61,6 +61,11 @@ public interface Disk {
             return map(position, length);
         }
 
+        /** For a file that is never written again. Says whether a stretch is in the page cache, and if not, starts to read it. It never waits. */
+        default boolean prefetch(long position, int length) {
+            return true;
+        }
+
         void write(long position, byte[] bytes, int length);
 
         void truncate(long size);

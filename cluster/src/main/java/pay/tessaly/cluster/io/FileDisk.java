@@ -261,6 +261,7 @@ public final class FileDisk implements Disk {
         private final Path path;
         private final FileChannel channel;
         private @Nullable Arena mappings;
+        private @Nullable MemorySegment whole;
         private boolean hasWarnedOfHoles;
 
         OpenFile(Path path, FileChannel channel) {
@@ -303,6 +304,20 @@ public final class FileDisk implements Disk {
                         Math.min(MAX_WRITE_BYTES, length - done))));
             }
             return loaded.asReadOnly();
+        }
+
+        /** The mapping is only asked about, and never read. */
+        @Override
+        public boolean prefetch(long position, int length) {
+            MemorySegment all = whole == null ? map(0, size()) : whole;
+            whole = all;
+            long start = Math.min(position, all.byteSize());
+            MemorySegment stretch = all.asSlice(start, Math.min(length, all.byteSize() - start));
+            if (stretch.byteSize() == 0 || stretch.isLoaded()) {
+                return true;
+            }
+            Libc.readAhead(stretch);
+            return false;
         }
 
         @SuppressWarnings("MustBeClosedChecker") // It is closed with the file.

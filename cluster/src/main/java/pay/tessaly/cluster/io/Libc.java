@@ -16,19 +16,32 @@ final class Libc {
     private static final int O_WRONLY_CLOEXEC = 0x80001;
     private static final int FALLOC_FL_PUNCH_HOLE_KEEP_SIZE = 3;
     private static final int MADV_RANDOM = 1;
+    private static final int MADV_WILLNEED = 3;
     private static final long PAGE_BYTES = 4096;
+
+    /** It is kept, since event loops call it. */
+    private static final MethodHandle MADVISE =
+            find("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
 
     private Libc() {}
 
     /** Otherwise each missing page of a mapping would be read with megabytes of its neighbours. A failure only costs time. */
     static void adviseRandomAccess(MemorySegment mapped) {
+        advise(mapped, MADV_RANDOM);
+    }
+
+    /** Has the kernel read these pages in the background. */
+    static void readAhead(MemorySegment mapped) {
+        advise(mapped, MADV_WILLNEED);
+    }
+
+    private static void advise(MemorySegment mapped, int advice) {
         long start = mapped.address() & -PAGE_BYTES;
-        call(
-                "madvise",
-                FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT),
-                start,
-                mapped.address() + mapped.byteSize() - start,
-                MADV_RANDOM);
+        try {
+            var _ = (int) MADVISE.invokeExact(start, mapped.address() + mapped.byteSize() - start, advice);
+        } catch (Throwable impossible) {
+            throw new IllegalStateException(impossible);
+        }
     }
 
     /** Returns whether it was done. */
@@ -55,9 +68,13 @@ final class Libc {
     }
 
     @SuppressWarnings("restricted")
-    static Object call(String function, FunctionDescriptor signature, Object... arguments) {
+    private static MethodHandle find(String function, FunctionDescriptor signature) {
         Linker linker = Linker.nativeLinker();
-        MethodHandle handle = linker.downcallHandle(linker.defaultLookup().findOrThrow(function), signature);
+        return linker.downcallHandle(linker.defaultLookup().findOrThrow(function), signature);
+    }
+
+    static Object call(String function, FunctionDescriptor signature, Object... arguments) {
+        MethodHandle handle = find(function, signature);
         try {
             return handle.invokeWithArguments(arguments);
         } catch (Throwable impossible) {

@@ -22,7 +22,16 @@ final class History implements ShardHistory {
     /** Many scans want only a few records. */
     private static final int FIRST_SCAN_BYTES = 8 << 10;
 
+    /** What becomes of a request whose key the index can't look up without the disk. */
+    interface Waits {
+        /** The caller's thread reads the disk. */
+        Waits NONE = (_, _) -> {};
+
+        void awaitIfCold(String key, boolean isCold);
+    }
+
     private final HistoryFile stored;
+    private final Waits waits;
     private final Jobs jobs;
     private final Encoder record = new Encoder();
     private final HistoryTail tail;
@@ -45,12 +54,13 @@ final class History implements ShardHistory {
 
     /** For a history of which nothing is evicted. */
     History(HistoryFile stored, Jobs jobs, long end) {
-        this(stored, jobs, end, (_, page, _) -> {
+        this(stored, jobs, end, Waits.NONE, (_, page, _) -> {
             throw stored.corrupt(page.from());
         });
     }
 
-    History(HistoryFile stored, Jobs jobs, long end, EvictedRecords.Pages pages) {
+    History(HistoryFile stored, Jobs jobs, long end, Waits waits, EvictedRecords.Pages pages) {
+        this.waits = waits;
         evicted = new EvictedRecords(stored, pages);
         this.stored = stored;
         this.jobs = jobs;
@@ -86,6 +96,11 @@ final class History implements ShardHistory {
             item = earlier.find(key, hash);
         }
         return item != null ? item : stored.index().find(key, hash, candidates);
+    }
+
+    @Override
+    public void prefetch(String key) {
+        waits.awaitIfCold(key, stored.index().isCold(stored.index().hashing().of(key)));
     }
 
     /** Another key's record is passed over only if it does have this hash. Otherwise it is intact, but in the wrong place. */

@@ -23,6 +23,9 @@ final class IndexRun {
 
     private static final int LINES_PER_READ = 1 << 14;
 
+    /** A line has more only if one of its keys was written very often. */
+    private static final int MAX_PREFETCHED_PAGES = 8;
+
     /** Which run it is, and where its parts lie. */
     record Layout(KeyHash hashing, long from, long upTo, long entries) {
         /** One more follows them, to say where the last one's entries end. */
@@ -123,6 +126,17 @@ final class IndexRun {
             throw damaged(name);
         }
         return verdict == FilterLine.Verdict.PERHAPS;
+    }
+
+    /** Whether {@link #find} would have to wait for the disk to read its pages. If so, their reading has begun. */
+    boolean isCold(long hash) {
+        long line = layout.lineOf(hash);
+        if (!mayHave(line, hash)) {
+            return false;
+        }
+        int page = firstPage(line);
+        int pages = Math.min(firstPage(line + 1) - page + 1, MAX_PREFETCHED_PAGES);
+        return !file.prefetch(layout.pageStart(page), pages * PAGE_BYTES);
     }
 
     /** The key's newest record in this stretch. A key that was often written can fill many pages, so the first is found by halving. */

@@ -90,6 +90,15 @@ final class KeyIndex {
         return search(key, hash, records);
     }
 
+    /** See {@link IndexRun#isCold}. It asks for the pages of all runs at once. */
+    synchronized boolean isCold(long hash) {
+        boolean isCold = false;
+        for (int each = 0; each < runs.size(); each++) {
+            isCold |= runs.get(each).isCold(hash);
+        }
+        return isCold;
+    }
+
     /** For the worker, which needs no lock. */
     boolean hasLater(Item item, LongFunction<String> keyAt) {
         return search(

@@ -75,6 +75,7 @@ public final class OfflineHistory implements AutoCloseable {
                     throw damage;
                 }),
                 end,
+                History.Waits.NONE,
                 (outline, page, _) -> Arrays.copyOfRange(
                         archive.segment(outline.from(), outline.to()), (int) (page.from() - outline.from()), (int)
                                 (page.to() - outline.from())));

@@ -161,7 +161,7 @@ public final class ShardStore {
                 },
                 image -> {
                     found = null;
-                    history = new History(file(), jobs, start.historyEnd(), fetched);
+                    history = new History(file(), jobs, start.historyEnd(), new PageWaits(loop), fetched);
                     then.accept(image);
                 },
                 damage -> scrubber.awaitRepair(damage, () -> prepare(start, then)));
@@ -180,7 +180,7 @@ public final class ShardStore {
         };
         save(snapshot, indexing, () -> {
             wal.note(shard, state.tail());
-            history = new History(file(), jobs, snapshot.historyEnd(), fetched);
+            history = new History(file(), jobs, snapshot.historyEnd(), new PageWaits(loop), fetched);
             then.accept(snapshot.image());
         });
     }

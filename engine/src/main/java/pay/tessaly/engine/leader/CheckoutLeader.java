@@ -153,7 +153,9 @@ public final class CheckoutLeader extends SagaLeader {
         if (elsewhere != null) {
             return new Decision.AnswerNow(elsewhere);
         }
-        if (!(command instanceof CheckoutCommand.Submit)) {
+        if (command instanceof CheckoutCommand.Submit submit) {
+            context.history().prefetch(submit.id());
+        } else {
             context.history().enclose(Subjects.of(command));
         }
         if (command instanceof CheckoutCommand.Settle(Outcome outcome) && Callback.isNext(in)) {

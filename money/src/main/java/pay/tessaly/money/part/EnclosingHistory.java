@@ -108,6 +108,11 @@ public final class EnclosingHistory implements ShardHistory {
     }
 
     @Override
+    public void prefetch(String key) {
+        history.prefetch(key);
+    }
+
+    @Override
     public long append(int kind, String key, Encodable value) {
         return history.append(kind, key, value);
     }

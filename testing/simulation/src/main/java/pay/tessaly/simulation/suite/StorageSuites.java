@@ -39,6 +39,13 @@ public final class StorageSuites {
                         20),
                 new Suites.Listed(
                         new Suite(
+                                        "ids",
+                                        time -> Shape.small(time).withLogSegmentBytes((int) time.between(200, 2000)),
+                                        StorageSuites::coldIds)
+                                .variant("cold-", World::makeKeysCollide),
+                        10),
+                new Suites.Listed(
+                        new Suite(
                                 "damaged-histories",
                                 time -> threeNodes(time).withLogSegmentBytes((int) time.between(200, 2000)),
                                 StorageSuites::damagedHistories),
@@ -72,6 +79,13 @@ public final class StorageSuites {
                                 time -> threeNodes(time).withFaultyMs(7000),
                                 world -> List.of(new WrongFolder(world), new Payments(world, 150))),
                         30));
+    }
+
+    /** With a share of 1, the file system never reads ahead. */
+    private static List<Scenario> coldIds(World world) {
+        double share = world.time().any(List.of(0.3, 0.9, 1.0));
+        world.machines().forEach(machine -> machine.disk().setColdShare(share));
+        return Suites.payments(world, 150, new Faults(world, KEEPING_DATA));
     }
 
     static List<Scenario> damagedHistories(World world) {

@@ -36,6 +36,7 @@ public final class MemoryDisk implements Disk {
     private int stepsToPowerCut;
     private boolean failsNextSync;
     private boolean nearlyFull;
+    private double coldShare;
 
     MemoryDisk(Timeline time) {
         this.time = time;
@@ -64,6 +65,11 @@ public final class MemoryDisk implements Disk {
 
     public void failNextSync(boolean fails) {
         failsNextSync = fails;
+    }
+
+    /** From now on, this share of the looks into the page cache finds nothing there. */
+    public void setColdShare(double share) {
+        coldShare = share;
     }
 
     public void setNearlyFull(boolean full) {
@@ -239,6 +245,16 @@ public final class MemoryDisk implements Disk {
         public void write(long position, byte[] bytes, int length) {
             file.write(position, bytes, length);
             step();
+        }
+
+        @Override
+        public boolean prefetch(long position, int length) {
+            Violation.unless(!closed, "a closed file is asked about, which would stop a real node");
+            boolean isCold = coldShare > 0 && time.chance(coldShare);
+            if (isCold) {
+                time.count("pages that weren't cached", 1);
+            }
+            return !isCold;
         }
 
         @Override
