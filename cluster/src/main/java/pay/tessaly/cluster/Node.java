@@ -436,6 +436,10 @@ public final class Node {
         return segments;
     }
 
+    public long unsealedBytes() {
+        return storage.unsealedBytes();
+    }
+
     public FilterMemory filters() {
         return storage.filters();
     }

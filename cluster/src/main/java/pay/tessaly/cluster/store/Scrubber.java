@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.store;
 
+import java.util.random.RandomGenerator;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -32,6 +33,13 @@ public final class Scrubber {
         this.file = file;
         this.jobs = jobs;
         this.counts = counts;
+    }
+
+    /** A pass takes days in a long history, so a node that always began at its start might be restarted before it ever saw the end. */
+    void startAnywhere(RandomGenerator random) {
+        SegmentFolder segments = file.get().segments();
+        SegmentId drawn = segments.end() > HistoryFile.START ? segments.at(random.nextLong(segments.end())) : null;
+        checkedUpTo = drawn == null ? HistoryFile.START : drawn.from();
     }
 
     /** Checks one more stretch of what is written. The task runs once that leaves no plain checksum. */

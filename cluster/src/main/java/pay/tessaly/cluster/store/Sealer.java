@@ -44,6 +44,10 @@ final class Sealer {
         unsealedBytes = (long) UNSEALED_LOG_SEGMENTS * logSegmentBytes;
     }
 
+    long sealedUpTo() {
+        return sealedUpTo;
+    }
+
     /** Starts on one segment, if one is due. */
     void tick(long checkpointedEnd, long historyEnd) {
         if (hasTurn || !scrubber.damaged().isEmpty()) {

@@ -161,6 +161,7 @@ public final class ShardStore {
                 },
                 image -> {
                     found = null;
+                    scrubber.startAnywhere(loop.random());
                     history = new History(file(), jobs, start.historyEnd(), new PageWaits(loop), fetched);
                     then.accept(image);
                 },
@@ -269,6 +270,7 @@ public final class ShardStore {
         if (storage.owner().level().atLeast(FeatureLevel.V0_7)) {
             sealer.tick(checkpointedEnd, history().end());
         }
+        storage.unsealed().put(shard, Math.max(0, history().end() - sealer.sealedUpTo()));
         if (mayMerge && !merging) {
             mergeIndex();
         }

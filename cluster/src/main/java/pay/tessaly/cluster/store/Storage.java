@@ -49,6 +49,9 @@ public final class Storage {
     /** One for each shard, for good, so that a replica's deletion comes before the next one's creation. */
     private final Map<Integer, ShardWorker> workers = new ConcurrentHashMap<>();
 
+    /** For each shard, as of its last tick. */
+    private final Map<Integer, Long> unsealed = new ConcurrentHashMap<>();
+
     private final SyncTurns turns = new SyncTurns();
     private final Semaphore sealingTurns;
     private final LogSummary.Copies summaries;
@@ -168,6 +171,7 @@ public final class Storage {
     void forget(int shard) {
         wal.release(shard);
         lineages.remove(shard);
+        unsealed.remove(shard);
     }
 
     private ShardWorker worker(int shard) {
@@ -221,6 +225,15 @@ public final class Storage {
 
     HistoryFile openHistory(int shard, HistoryChecksums checksums) {
         return new HistoryFile(disk(), filters, folderOf(shard), checksums, damage, keyHashBits);
+    }
+
+    Map<Integer, Long> unsealed() {
+        return unsealed;
+    }
+
+    /** How much of its histories is not compressed yet. For any thread. */
+    public long unsealedBytes() {
+        return unsealed.values().stream().mapToLong(Long::longValue).sum();
     }
 
     Semaphore sealingTurns() {

@@ -1,5 +1,6 @@
 package pay.tessaly.engine.metrics;
 
+import java.util.function.LongSupplier;
 import java.util.List;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.store.DamageCounts;
@@ -12,12 +13,14 @@ public final class StorageMeters {
 
     private final DamageCounts damage;
     private final FilterMemory filters;
+    private final LongSupplier unsealedBytes;
 
     // Guarded by this, since every thread that writes to the disk reports here.
     private final Times syncs = new Times();
     private long syncedUs;
 
-    public StorageMeters(Disk disk, DamageCounts damage, FilterMemory filters) {
+    public StorageMeters(Disk disk, DamageCounts damage, FilterMemory filters, LongSupplier unsealedBytes) {
+        this.unsealedBytes = unsealedBytes;
         this.filters = filters;
         this.damage = damage;
         disk.timeSyncs(this::onSync);
@@ -36,6 +39,7 @@ public final class StorageMeters {
             readings.add(Metric.STORAGE_DAMAGE, damage.found(part), Json.name(part));
             readings.add(Metric.STORAGE_REPAIRS, damage.repaired(part), Json.name(part));
         }
+        readings.add(Metric.HISTORY_UNSEALED_BYTES, unsealedBytes.getAsLong());
         readings.add(Metric.FILTER_BYTES, filters.bytes());
         readings.add(Metric.FILTER_ROOM_BYTES, filters.roomBytes());
         for (FilterMemory.Miss miss : FilterMemory.Miss.values()) {
