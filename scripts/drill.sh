@@ -24,7 +24,8 @@ Drills:
   holds         the sale alone, then beside HOLDS open holds (placed at FILL_RATE), where a node is killed
   expiry        HOLDS holds all end as the sale begins. Needs libfaketime, which places them 8 days ago
   rebuild       3 nodes get HISTORY_MB of history each (at FILL_RATE); one is replaced, and then the new one is wiped.
-                The first three share one copy by hard links. LARGE_ORDERS=1 fills it with orders of 3.7 KB, which is much quicker
+                LARGE_ORDERS=1 fills it with orders of 3.7 KB, which is much quicker
+  full-books    3 nodes play a sale, and their disks are measured. Old orders are read, two backups are taken, and a node is rebuilt
 Settings: NODES, ZONES, CORES (of each node), FIRST_CPU, NODE_CPUS (how many all nodes share), TOOL_CPUS,
   PORT (the first of 900), RAMP_S, WARM_S, HOLD_S, WINDOW_S, OUTAGE_S, BUCKET (for the archive), WORKLOAD, INIT_FLAGS, NODE_JAVA_OPTS, TPAY, OLD_TPAY, KEEP (a folder for logs)"
 (($# == 2)) || { echo "$usage" >&2 && exit 2; }
@@ -337,7 +338,6 @@ drill_expiry() {
 
 drill_rebuild() {
   found_cluster 3
-  share_history
   while (($(history_mb 1) < HISTORY_MB)); do
     if [[ -n ${LARGE_ORDERS:-} ]]; then
       taskset -c "$TOOL_CPUS" node "$scripts/fill.mjs" 30 "$FILL_RATE" "$(urls 1 2 3)" >"$folder/fill.log"
@@ -358,17 +358,6 @@ drill_rebuild() {
   rm -r "$folder/n4"
   rebuild "is wiped" true
   require_load
-}
-
-# Replicas write the same bytes at the same places, so one file can serve three, on a disk that has no room for more.
-share_history() {
-  local file
-  stop_nodes KILL 1 2 3
-  for file in "$folder"/n1/shards/*/history; do
-    for node in 2 3; do ln -f "$file" "$folder/n$node/${file#"$folder/n1/"}"; done
-  done
-  start_nodes 1 2 3
-  for node in 1 2 3; do await "n$node is ready" is_ready "$node"; done
 }
 
 # rebuild WHAT COMMAND...: starts an empty n4, and times it until it has every shard.
@@ -443,7 +432,7 @@ drill_tiering() {
   report || true
   show_tiers local 0 2000
   local whole_mb
-  whole_mb=$(checkout_mb 1 history)
+  whole_mb=$(checkout_mb 1 history --apparent-size)
   "$tpay" archive keep-local "$((whole_mb * 1000 / 40))KB" --spare "${SPARE:-$folder/spare}" --url "$(url 1)" >/dev/null
   sleep 20
   "$tpay" archive keep-local all --url "$(url 1)"
@@ -461,7 +450,7 @@ drill_tiering() {
 
 # show_tiers WHAT FIRST COUNT: times old orders and a rebuild, and says what the checkout shards take.
 show_tiers() {
-  echo "$1: n1's checkout shards take $(checkout_mb 1) MB: history $(checkout_mb 1 history), outlines $(checkout_mb 1 outlines), index $(checkout_mb 1 index)"
+  echo "$1: n1's checkout shards take $(checkout_mb 1) MB: history $(checkout_mb 1 history), segments $(checkout_mb 1 segments), outlines $(checkout_mb 1 outlines), index $(checkout_mb 1 index)"
   # So few that nearly each needs a page of its own.
   echo "$1: $(old_orders read 2000 12000 30 300)"
   echo "$1: $(old_orders refund "$2" "$3" 400 "$3")"
@@ -477,10 +466,50 @@ show_tiers() {
 
 old_orders() { taskset -c "$TOOL_CPUS" node "$scripts/old-orders.mjs" "$@" "$(urls 1 2 3)"; }
 
-# checkout_mb NODE [FILE]
+# checkout_mb NODE [FILE [OPTION]]
 checkout_mb() {
   cluster_json | jq -r --arg in "$folder/n$1/shards" --arg file "${2:-}" '.shards[] | select(.kind == "orchestrator") | "\($in)/\(.id)/\($file)"' |
-    { xargs du -csB 1000000 2>/dev/null || true; } | tail -n 1 | cut -f 1
+    { xargs du -csB 1000000 "${@:3}" 2>/dev/null || true; } | tail -n 1 | cut -f 1
+}
+
+# The sale's audit would take as long again, so it is cut short, and `verify` checks the books.
+drill_full_books() {
+  local began_ms checkouts
+  found_cluster 3
+  old_orders place 0 2000 1000 2000 >/dev/null
+  start_sale "$HOLD_S" 0 1 2 3
+  at $((HOLD_S * 2 / 3))
+  take_backup first
+  at $((HOLD_S + 1))
+  kill -9 "${pids[load]}"
+  checkouts=$(tr -d , <"$folder/load.log" | awk '$5 == "accepted" { sum += $6 } END { print sum }')
+  sleep "${SETTLE_S:-20}"
+  echo "$checkouts accepted submits: $(history_mb 1) MB of history, and on the disk$(for part in history segments index; do
+    printf ' %s %s MB' "$part" "$(du -cB 1000000 "$folder"/n1/shards/*/$part 2>/dev/null | tail -n 1 | cut -f 1)"
+  done)"
+  if "$tpay" backup --help | grep -q -e --since; then take_backup second --since "$folder/first"; fi
+  sync
+  find "$folder"/n[123]/shards -type f -exec dd if={} iflag=nocache count=0 status=none \;
+  echo "uncached: $(old_orders read 0 2000 100 200)"
+  stop_nodes KILL 3
+  rm -r "$folder/n3"
+  began_ms=$(now_ms)
+  start_node 3
+  await "n3 listens" curl -so /dev/null "$(url 3)/readyz"
+  echo "n3 listens after $(($(now_ms) - began_ms)) ms"
+  await "n3 is ready" is_ready 3
+  await "n3 has every shard" is_current_everywhere n3
+  echo "n3 is rebuilt after $(($(now_ms) - began_ms)) ms, with $(du -sB 1000000 "$folder/n3/shards" | cut -f 1) MB"
+  [[ -n ${NO_VERIFY:-} ]] || "$tpay" verify --url "$(url 1)" 2>/dev/null | tail -n 1
+  exit
+}
+
+# take_backup NAME OPTION...: it is given up after BACKUP_S.
+take_backup() {
+  local began_ms
+  began_ms=$(now_ms)
+  timeout "${BACKUP_S:-600}" taskset -c "$TOOL_CPUS" "$tpay" backup "$folder/$1" "${@:2}" --url "$(urls 1 2 3)" | sed 1d || true
+  echo "the $1 backup has $(du -sB 1000000 "$folder/$1" | cut -f 1) MB after $(($(now_ms) - began_ms)) ms"
 }
 
 drill_trailing() {

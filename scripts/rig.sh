@@ -142,7 +142,8 @@ place_holds() {
     --json "$folder/fill.json" >"$folder/fill.log" 2>&1 || [[ -f $folder/fill.json ]] || { cat "$folder/fill.log" && exit 1; }
 }
 
-history_mb() { du -cB 1000000 "$folder/n$1"/shards/*/history | tail -n 1 | cut -f 1; }
+# Uncompressed. The file is sparse, and as long as the whole history.
+history_mb() { du --apparent-size -cB 1000000 "$folder/n$1"/shards/*/history | tail -n 1 | cut -f 1; }
 
 # Half a minute of sale.json's carts at FILL_RATE. The sale that follows audits the books, so this run's audit is cut short.
 add_history() {

@@ -49,7 +49,8 @@ class EarlierBackupTest {
         EarlierBackup earlier = EarlierBackup.in(first);
 
         assertThat(earlier.take(SEGMENT, second)).isTrue();
-        assertThat(Files.isSameFile(first.resolve(SEGMENT), second.resolve(SEGMENT))).isTrue();
+        assertThat(Files.isSameFile(first.resolve(SEGMENT), second.resolve(SEGMENT)))
+                .isTrue();
         Files.delete(first.resolve(SEGMENT));
         assertThat(second.resolve(SEGMENT)).hasContent("records");
         assertThat(BackupFile.allIn(second, earlier.taken())).isEqualTo(BackupFile.allIn(second, Map.of()));

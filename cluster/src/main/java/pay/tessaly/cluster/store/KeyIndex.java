@@ -1,7 +1,5 @@
 package pay.tessaly.cluster.store;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,6 +9,8 @@ import java.util.function.LongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.base.ShardHistory.Item;
 import pay.tessaly.cluster.host.CorruptException;

@@ -1,7 +1,7 @@
 package pay.tessaly.engine.metrics;
 
-import java.util.function.LongSupplier;
 import java.util.List;
+import java.util.function.LongSupplier;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.store.DamageCounts;
 import pay.tessaly.cluster.store.FilterMemory;

@@ -1,6 +1,5 @@
 package pay.tessaly.simulation;
 
-import pay.tessaly.simulation.world.NodeLogs;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -8,6 +7,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.NodeLogs;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.World;
@@ -38,8 +38,9 @@ class RebuiltReplicaTest {
     void itHasTheSameFilesAndKnowsEveryId() {
         Machine empty = rebuild();
 
-        assertThat(sealed).allSatisfy(name -> assertThat(empty.disk().read(SEGMENTS + name))
-                .isEqualTo(world.machine("n1").disk().read(SEGMENTS + name)));
+        assertThat(sealed)
+                .allSatisfy(name -> assertThat(empty.disk().read(SEGMENTS + name))
+                        .isEqualTo(world.machine("n1").disk().read(SEGMENTS + name)));
         assertThat(time.counts()).containsKey("log: {} is a peer's as far as byte {}");
         assertThat(time.counts().keySet()).noneMatch(event -> event.contains("fetched from a peer"));
         assertThat(empty.disk().list("shards/1")).doesNotContain("index-copy");
@@ -50,7 +51,8 @@ class RebuiltReplicaTest {
     void damageThatThePeersHaveNotFoundIsNotCopied() {
         for (int peer = 1; peer <= 2; peer++) {
             Machine damaged = world.machine("n" + peer);
-            assertThat(damaged.disk().damage(SEGMENTS + sealed.get(3 * peer), 100, new byte[20])).isTrue();
+            assertThat(damaged.disk().damage(SEGMENTS + sealed.get(3 * peer), 100, new byte[20]))
+                    .isTrue();
             damaged.disk()
                     .list("shards/1/index")
                     .forEach(run -> damaged.disk().damage("shards/1/index/" + run, 70, new byte[] {1, 2, 3}));
@@ -59,9 +61,10 @@ class RebuiltReplicaTest {
         Machine empty = rebuild();
         time.passMs(20_000);
 
-        assertThat(sealed).allSatisfy(name -> assertThat(world.machines())
-                .map(machine -> machine.disk().read(SEGMENTS + name))
-                .containsOnly(empty.disk().read(SEGMENTS + name)));
+        assertThat(sealed)
+                .allSatisfy(name -> assertThat(world.machines())
+                        .map(machine -> machine.disk().read(SEGMENTS + name))
+                        .containsOnly(empty.disk().read(SEGMENTS + name)));
         assertKnowsEveryId(empty);
     }
 
@@ -71,9 +74,11 @@ class RebuiltReplicaTest {
         if (!empty.isUp()) {
             empty.start();
         }
-        NodeLogs.during(time, () -> assertThat(time.passUntil(() -> world.isReady() && hasAll(empty), 60_000))
-                .as("rebuilt: %s", world)
-                .isTrue());
+        NodeLogs.during(
+                time,
+                () -> assertThat(time.passUntil(() -> world.isReady() && hasAll(empty), 60_000))
+                        .as("rebuilt: %s", world)
+                        .isTrue());
         return empty;
     }
 
@@ -84,7 +89,9 @@ class RebuiltReplicaTest {
 
     private void assertKnowsEveryId(Machine machine) {
         for (int sale = 0; sale < SALES; sale++) {
-            assertThat(machine.inspect(1).history().find("sale" + sale)).as("sale %d", sale).isNotNull();
+            assertThat(machine.inspect(1).history().find("sale" + sale))
+                    .as("sale %d", sale)
+                    .isNotNull();
         }
     }
 }
