@@ -14,7 +14,7 @@ import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 
 /** Gives shard reactors HTTP clients whose sockets are on their {@linkplain ReactorRoles front reactors}. Requests and answers cross in batches. */
-final class Fronts {
+public final class Fronts {
     private record Way(Loop home, Loop front, Crossing out, Crossing back) {
         Way(Loop home, Loop front) {
             this(home, front, new Crossing(home, front), new Crossing(front, home));
@@ -24,21 +24,21 @@ final class Fronts {
     private final ReactorRoles roles;
     private final List<Way> ways;
 
-    Fronts(List<Loop> loops) {
+    public Fronts(List<Loop> loops) {
         roles = new ReactorRoles(loops.size());
         ways = IntStream.range(0, roles.firstFront())
                 .mapToObj(reactor -> new Way(loops.get(reactor), loops.get(roles.frontOf(reactor))))
                 .toList();
     }
 
-    GatewayLinks.Dialer gateways(GatewayLinks.Dialer direct) {
+    public GatewayLinks.Dialer gateways(GatewayLinks.Dialer direct) {
         return (reactor, url) -> {
             HttpGateway.Endpoint client = direct.dial(roles.frontOf(reactor), url);
             return reactor < ways.size() ? new Across(ways.get(reactor), client, client::close) : client;
         };
     }
 
-    Receiver.Factory webhooks(Receiver.Factory direct) {
+    public Receiver.Factory webhooks(Receiver.Factory direct) {
         return (reactor, origin) -> {
             Receiver client = direct.open(roles.frontOf(reactor), origin);
             return reactor < ways.size() ? new Across(ways.get(reactor), client::send, client::close) : client;

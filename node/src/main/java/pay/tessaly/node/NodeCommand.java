@@ -111,11 +111,13 @@ public abstract class NodeCommand implements Callable<Integer> {
                 () -> Workers.yielding("shard"),
                 () -> Workers.yielding("background"),
                 new Archives(ArchiveKey.fromEnvironment(NodeOptions::secret), options.data));
+        var sockets = new Fronts(host.loops());
         Server server = new Server(
                 config,
                 host,
-                (reactor, url) -> endpoint(loops.get(reactor), url, Protocol.NEGOTIATED),
-                (reactor, origin) -> new Connected(HttpClient.forNotices(loops.get(reactor), origin, Fatal::runOrHalt)),
+                sockets.gateways((reactor, url) -> endpoint(loops.get(reactor), url, Protocol.NEGOTIATED)),
+                sockets.webhooks((reactor, origin) ->
+                        new Connected(HttpClient.forNotices(loops.get(reactor), origin, Fatal::runOrHalt))),
                 SandboxRoutes.at(
                         System.getenv(SandboxRoutes.URL_VARIABLE),
                         config.adminKey(),

@@ -63,9 +63,7 @@ public final class Server {
             Receiver.Factory receivers,
             List<Route> sandbox) {
         this.config = config;
-
-        var fronts = new Fronts(host.loops());
-        this.receivers = fronts.webhooks(receivers);
+        this.receivers = receivers;
         feedSorter = host.workers().get();
 
         meters = new NodeMeters(host);
@@ -74,7 +72,7 @@ public final class Server {
                 .cutBy(new CutPlan(
                         CutOrder::of,
                         (placement, ageMs) -> new Instruction.Cut(BarrierQuery.bookmark(placement, ageMs))));
-        gateways = new NodeGateways(config, fronts.gateways(dialer), node, meters, feedSorter);
+        gateways = new NodeGateways(config, dialer, node, meters, feedSorter);
         gateways.start();
         new LossPause(
                         node.reactors().getFirst(),

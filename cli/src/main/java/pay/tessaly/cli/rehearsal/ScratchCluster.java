@@ -37,6 +37,7 @@ import pay.tessaly.http.Protocol;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 import pay.tessaly.node.Connected;
+import pay.tessaly.node.Fronts;
 import pay.tessaly.node.Server;
 import pay.tessaly.node.ServerConfig;
 
@@ -72,10 +73,11 @@ final class ScratchCluster {
         simulator.schedule(Schedule.steady(weather), surroundings.nowUs());
         gateway = serve(simulator.handler(surroundings));
         for (String name : NAMES) {
+            Host host = host(name);
             var server = new Server(
                     config(name),
-                    host(name),
-                    (_, _) -> new Connected(connect(gateway, Protocol.NEGOTIATED)),
+                    host,
+                    new Fronts(host.loops()).gateways((_, _) -> new Connected(connect(gateway, Protocol.NEGOTIATED))),
                     (_, _) -> {
                         throw new IllegalStateException("a rehearsal has no webhooks");
                     });

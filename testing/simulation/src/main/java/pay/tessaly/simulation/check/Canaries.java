@@ -54,7 +54,9 @@ final class Canaries implements CardGateway.Exchanges {
     }
 
     @Override
-    public void asked(Machine caller, Request request) {
+    public void asked(Machine caller, Request request) {}
+
+    void started(Machine caller, Request request) {
         if (TAIL.matcher(request.target()).matches()) {
             tailsAsked.put(request, termsOf.apply(caller));
         } else if (request.target().startsWith(READ)) {

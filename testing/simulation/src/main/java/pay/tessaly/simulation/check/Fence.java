@@ -41,7 +41,8 @@ public final class Fence implements Scenario {
         this.world = world;
         owners = new TrueOwners(world);
         elections = new Elections(world);
-        world.gateway().onCall(this::onCall);
+        world.gateway().onStart(this::onCall);
+        world.gateway().onStart(canaries::started);
         world.gateway().onExchange(canaries);
     }
 

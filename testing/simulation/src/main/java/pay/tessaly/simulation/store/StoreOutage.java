@@ -58,7 +58,7 @@ public final class StoreOutage implements Scenario {
             }
         };
         long beganMs = time.nowMs();
-        world.gateway().onCall((caller, request) -> {
+        world.gateway().onStart((caller, request) -> {
             boolean hasNoLease = kind == Kind.DEAD && world.isFaulty() && time.nowMs() > beganMs + Mark.LEASE_MS + 50;
             if (hasNoLease && request.method().equals("POST")) {
                 time.fail(caller + " wrote to the gateway without a lease from the store", null);

@@ -48,6 +48,7 @@ public final class CardGateway implements Surroundings {
     private final Handler handler;
     private final List<BiConsumer<Machine, Request>> listeners = new ArrayList<>();
 
+    private final List<BiConsumer<Machine, Request>> startListeners = new ArrayList<>();
     private final List<Exchanges> exchanges = new ArrayList<>();
 
     private Function<Request, @Nullable Response> interceptor = _ -> null;
@@ -209,7 +210,12 @@ public final class CardGateway implements Surroundings {
         return new Request("POST", "/v1/gateway/events", headers, body);
     }
 
-    /** Tells the listener of each call at the moment that a node starts it. */
+    /** Tells the listener of each call at the moment that a leader starts it. It leaves once a front reactor has taken it, if ever. */
+    public void onStart(BiConsumer<Machine, Request> listener) {
+        startListeners.add(listener);
+    }
+
+    /** Tells the listener of each call at the moment that it leaves its node. */
     public void onCall(BiConsumer<Machine, Request> listener) {
         listeners.add(listener);
     }
@@ -256,6 +262,13 @@ public final class CardGateway implements Surroundings {
                 return all;
             }
         }
+    }
+
+    HttpGateway.Endpoint watchingStarts(Machine caller, HttpGateway.Endpoint client) {
+        return (request, timeoutMs, then) -> {
+            startListeners.forEach(listener -> listener.accept(caller, request));
+            client.send(request, timeoutMs, then);
+        };
     }
 
     HttpGateway.Endpoint endpoint(Machine caller, Loop loop) {

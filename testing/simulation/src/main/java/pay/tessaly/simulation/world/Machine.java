@@ -2,6 +2,7 @@ package pay.tessaly.simulation.world;
 
 import static java.util.Objects.requireNonNull;
 
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +27,7 @@ import pay.tessaly.cluster.replica.LossConsent;
 import pay.tessaly.cluster.route.Message;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.engine.gateway.GatewayFlags;
+import pay.tessaly.engine.gateway.GatewayLinks;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.gateway.GatewaySettings;
 import pay.tessaly.engine.secret.Seal;
@@ -33,6 +35,7 @@ import pay.tessaly.engine.secret.WebhookSecret;
 import pay.tessaly.http.Handler;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
+import pay.tessaly.node.Fronts;
 import pay.tessaly.node.Server;
 import pay.tessaly.node.ServerConfig;
 
@@ -174,17 +177,23 @@ public final class Machine {
                 consent.forcedStart().giveUpArchive();
             }
             handlers.clear();
+            var fronts = new Fronts(host.loops());
+            GatewayLinks.Dialer dialer =
+                    fronts.gateways((reactor, url) -> gatewayAt(url).endpoint(this, loops.get(reactor)));
             server = new Server(
                     config(consent),
                     host,
-                    (reactor, url) ->
-                            world.gateways().get(CardGateway.placeAt(url)).endpoint(this, loops.get(reactor)),
-                    (reactor, _) -> world.receiver(loops.get(reactor)));
+                    (reactor, url) -> gatewayAt(url).watchingStarts(this, dialer.dial(reactor, url)),
+                    fronts.webhooks((reactor, _) -> world.receiver(loops.get(reactor))));
             consent.redeem(host, acceptDataLoss ? lossNames() : List.of());
             server.node().observeMessages(message -> started.spend(messageCostUs.applyAsLong(message)));
             server.node().wrapStateMachines(wrapper);
             server.node().start();
         });
+    }
+
+    private CardGateway gatewayAt(URI url) {
+        return world.gateways().get(CardGateway.placeAt(url));
     }
 
     /** Those that a run gives to its first few faults. */

@@ -26,11 +26,7 @@ class FenceTest extends DoubtWorld {
         Request search = Request.get("/v1/operations?reference=" + cluster + ":c:sale:a:1", Headers.NONE);
 
         assertThatThrownBy(() -> {
-                    world.gateway()
-                            .endpoint(
-                                    stranger,
-                                    stranger.node().reactors().getFirst().loop())
-                            .send(search, 1000, _ -> {});
+                    world.gateway().watchingStarts(stranger, (_, _, _) -> {}).send(search, 1000, _ -> {});
                     time.passMs(1);
                 })
                 .hasMessageContaining("after it was deposed");
