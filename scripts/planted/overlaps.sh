@@ -14,7 +14,7 @@ plant undo-ignores-captures early-captures checkout/Compensation 'steps.capture(
 plant look-before-void early-captures checkout/Compensation \
   '&& steps.voiding().hasSucceeded()' '&& steps.authorization().hasSucceeded() && checkout.changedAtMs > checkout.createdAtMs + 1000' \
   'steps.open(Kind.CAPTURE, charge, checkout.createdAtMs, context);' \
-  'steps.capture(leg).open(checkout.createdAtMs); context.effects().opened(steps.firstCapture(leg, steps.authorization().operation(), 0).with(new pay.tessaly.money.saga.GatewayCall.Barred()));'
+  'steps.capture(charge).open(checkout.createdAtMs); context.effects().opened(steps.firstCapture(charge, steps.authorization().operation(), 0).with(new pay.tessaly.money.saga.GatewayCall.Barred()));'
 plant pending-is-not-made early-captures gateway/InFlightCall '-> onPending(operation);' \
   '-> { if (call().isBarred()) onDecided(new GatewayResult.Decided(false, ""), answered); else onPending(operation); }'
 plant spare-capture-kept early-captures gateway/SpareHold 'checkout.order().manualCapture()' true

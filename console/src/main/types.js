@@ -155,7 +155,7 @@
  * @property {{currency: string, amount: number}[]} surplus
  */
 
-/** @typedef {Party & {id: string, type: string, gateway_operation: string, parent?: string, checkout?: string, refund?: string, payout?: string, currency: string, amount: number, booked_at: string}} LateFact */
+/** @typedef {Party & {id: string, type: string, gateway_operation: string, parent?: string, checkout?: string, refund?: string, payout?: string, currency: string, amount: number, booked_at: string, legs?: (Party & {amount: number})[]}} LateFact */
 
 /** @typedef {{name: string, address: string, zone: string, roles: string[], cores: number, state: string, alive: boolean, impaired: boolean, failing_checks: {check: string, detail: string}[]}} Member */
 /** @typedef {{id: number, kind: string, replicas: string[], replica_states: string[], leader?: string, move?: {from: string, to: string}}} Shard */

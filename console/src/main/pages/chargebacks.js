@@ -45,8 +45,22 @@ const concerns = ({ type, checkout, refund, payout, parent = "" }) => [
 
 const MAX_PAGES = 5;
 
+/** A fact that several legs share is shown once for each. @type {(fact: LateFact) => Promise<LateFact[]>} */
+async function byLeg(fact) {
+  /** @type {Pick<LateFact, "legs">} */
+  const { legs } =
+    fact.legs && fact.type === "chargeback" ? await get(url`/v1/late-facts/${fact.id}/shares`).catch(() => fact) : fact;
+  return legs?.map((leg) => ({ ...fact, ...leg })) ?? [fact];
+}
+
+/** @param {LateFact} chargeback */
+const allocationOf = (chargeback) =>
+  url`/v1/late-facts/${chargeback.id}/allocation` + (chargeback.legs ? search({ seller: nameOf(chargeback) }) : "");
+
 /** The facts about its capture from itself on, oldest first, or none if it is too far back. @param {LateFact} chargeback */
-async function factsSince({ id, checkout, seller, parent }) {
+async function factsSince(chargeback) {
+  const { id, checkout, parent } = chargeback;
+  const seller = chargeback.legs ? undefined : chargeback.seller;
   /** @type {LateFact[]} */
   const newer = [];
   /** @type {string | undefined} */
@@ -58,7 +72,8 @@ async function factsSince({ id, checkout, seller, parent }) {
     newer.push(...page.late_facts.filter((fact) => fact.checkout === checkout && fact.parent === parent));
     after = page.next;
   } while (after && --pagesLeft > 0 && !newer.some((fact) => fact.id === id));
-  return newer.slice(0, newer.findIndex((fact) => fact.id === id) + 1).reverse();
+  const since = newer.slice(0, newer.findIndex((fact) => fact.id === id) + 1).reverse();
+  return (await Promise.all(since.map(byLeg))).flat().filter((fact) => nameOf(fact) === nameOf(chargeback));
 }
 
 /** A win names only its capture, so its amount tells whose it is. @param {LateFact} chargeback @param {LateFact[]} facts */
@@ -69,17 +84,17 @@ function isWon({ amount }, facts) {
     .some((fact) => (open += fact.type === "chargeback" ? 1 : -1) === 0);
 }
 
-/** @type {(id: string) => Promise<{fee: number, tax: number, platform_share: number} | undefined>} */
-const readAllocation = (id) =>
-  get(url`/v1/late-facts/${id}/allocation`).catch((failure) =>
+/** @type {(chargeback: LateFact) => Promise<{fee: number, tax: number, platform_share: number} | undefined>} */
+const readAllocation = (chargeback) =>
+  get(allocationOf(chargeback)).catch((failure) =>
     failure instanceof Problem && failure.status === 404 ? undefined : Promise.reject(failure),
   );
 
 /** Why its cost can't be taken over, or empty. @param {LateFact} chargeback */
 async function whySettled(chargeback) {
-  const { id, checkout = "", currency } = chargeback;
+  const { checkout = "", currency } = chargeback;
   const [moved, { legs }, facts] = await Promise.all([
-    readAllocation(id),
+    readAllocation(chargeback),
     /** @type {Promise<Checkout>} */ (get(url`/v1/checkouts/${checkout}`)),
     factsSince(chargeback),
   ]);
@@ -122,7 +137,7 @@ function takeOverEffect(chargeback, { amounts, total, text }) {
 
 /** @param {LateFact} chargeback */
 function allocate(chargeback) {
-  const { id, amount, currency } = chargeback;
+  const { amount, currency } = chargeback;
   let isInDoubt = false;
   ask(
     {
@@ -133,12 +148,12 @@ function allocate(chargeback) {
     },
     async (field) => {
       // If its own lost request was made, a repeat gets that one's answer.
-      const settled = isInDoubt && (await readAllocation(id)) ? "" : await whySettled(chargeback);
+      const settled = isInDoubt && (await readAllocation(chargeback)) ? "" : await whySettled(chargeback);
       if (settled) {
         throw new Error(`nothing was taken over, since this chargeback has changed. ${settled}`);
       }
       try {
-        await call("PUT", url`/v1/late-facts/${id}/allocation`, sharesIn(field, currency).amounts);
+        await call("PUT", allocationOf(chargeback), sharesIn(field, currency).amounts);
       } catch (failure) {
         if (failure instanceof Problem && (failure.status === 0 || (failure.status >= 500 && failure.status !== 503))) {
           isInDoubt = true;
@@ -180,7 +195,12 @@ export async function chargebacksPage({ query }) {
       filterField("Seller", "seller", seller),
     ),
     table(
-      await Promise.all(page.late_facts.map(withCost)),
+      await Promise.all(
+        (await Promise.all(page.late_facts.map(byLeg)))
+          .flat()
+          .filter((fact) => !seller || fact.seller === seller)
+          .map(withCost),
+      ),
       [
         ["Amount", (each) => sum(each.amount, each.currency), "number"],
         ["What", (each) => [NAMES[each.type] ?? words(each.type), h("div.quiet", {}, code(each.gateway_operation))]],

@@ -146,6 +146,14 @@ public final class Problem extends RuntimeException {
                         422,
                         "exceeds_chargeback",
                         "fee, tax and platform_share add up to more than the seller still bears of this chargeback");
+            case SHARES_FIXED ->
+                conflict(
+                        "shares_fixed",
+                        "a chargeback can't be moved once a share is allocated or won, or if its checkout isn't sold");
+            case SHARES_DONT_FIT ->
+                invalid(
+                        "legs",
+                        "must add up to the chargeback, and give no leg more than the card has paid for it and not got back");
             case ALREADY_ALLOCATED -> conflict("already_allocated", "the chargeback was allocated with other amounts");
             case SELLER_NOT_IN_CHECKOUT -> invalid("seller or platform", "has no leg in this checkout");
             case BAD_CURSOR -> invalid("after", "is not a cursor that this cluster gave out");

@@ -114,6 +114,9 @@ public final class Views {
         NoteViews.checkout(checkout, json);
         if (checkout.awaitsCaptureRequest() && !checkout.awaitsMethod()) {
             json.writeStringProperty("hold_expires_at", Json.time(checkout.timesOutAtMs()));
+            if (checkout.captureBeforeMs() != 0) {
+                json.writeStringProperty("capture_before", Json.time(checkout.captureBeforeMs()));
+            }
         }
         if (Restoration.isHoldInDoubt(checkout)) {
             json.writeBooleanProperty("hold_in_doubt", true);

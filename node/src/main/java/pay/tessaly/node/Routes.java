@@ -44,6 +44,7 @@ import pay.tessaly.api.reconcile.AllocationRoutes;
 import pay.tessaly.api.reconcile.BreakRoutes;
 import pay.tessaly.api.reconcile.FeedRowsRoute;
 import pay.tessaly.api.reconcile.LateFactRoute;
+import pay.tessaly.api.reconcile.ShareRoutes;
 import pay.tessaly.api.reconcile.StatusRoute;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.engine.metrics.NodeMeters;
@@ -97,6 +98,7 @@ final class Routes {
         routes.addAll(List.of(StatusRoute.ROUTE, LateFactRoute.ROUTE, EventFeed.ROUTE));
         routes.addAll(BreakRoutes.ALL);
         routes.addAll(AllocationRoutes.ALL);
+        routes.addAll(ShareRoutes.ALL);
         routes.addAll(new WebhookRoutes(config.seal()).routes());
         routes.add(OpenApi.route(routes));
         return routes.stream().map(OpenApi::strict).toList();

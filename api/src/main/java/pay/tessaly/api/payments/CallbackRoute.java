@@ -48,7 +48,11 @@ public record CallbackRoute(CallbackSecrets secrets) {
         } else if (operation.gatewayResult() instanceof GatewayResult.Decided decided) {
             exchange.write(
                     exchange.placement().owner(ShardKinds.of(ref), ref.owner()),
-                    new Callback(decided.toOutcome(ref), operation.fingerprint(), signers),
+                    new Callback(
+                            decided.toOutcome(ref)
+                                    .readableAt(exchange.placement().featureLevel()),
+                            operation.fingerprint(),
+                            signers),
                     _ -> bookLateFact.run());
         } else {
             exchange.respond(TAKEN);

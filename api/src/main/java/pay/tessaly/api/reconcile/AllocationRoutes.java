@@ -31,8 +31,8 @@ import pay.tessaly.money.reconcile.Movement;
 /** Moves a chargeback's cost from its seller to the platform. */
 public final class AllocationRoutes {
     private static final String PATH = "/v1/late-facts/{id}/allocation";
-    private static final int POLLS = 100;
-    private static final long POLL_MS = 20;
+    static final int POLLS = 100;
+    static final long POLL_MS = 20;
 
     public static final List<Route> ALL = List.of(
             new Route("PUT", PATH, Route.Access.FINANCE, AllocationRoutes::allocate).that(Trait.CHECKS_AMOUNT),
@@ -64,8 +64,8 @@ public final class AllocationRoutes {
             throw Problem.invalid("fee, tax and platform_share", "must add up to at least 1");
         }
         exchange.requireLevel(disputed == 0 ? FeatureLevel.V0_5 : FeatureLevel.V0_6);
-        findChargeback(exchange, borne -> {
-            Booked fact = borne.fact;
+        findChargeback(exchange, fact -> {
+            var borne = new Borne(fact, sellerOf(fact, exchange));
             Movement chargeback = fact.movement();
             exchange.key().limits().require(chargeback.currency(), moved.amount());
             var asked = new ChargebackAllocation(
@@ -96,10 +96,10 @@ public final class AllocationRoutes {
 
     private static void read(Exchange exchange) {
         exchange.requireLevel(FeatureLevel.V0_5);
-        findChargeback(exchange, borne -> showOncePosted(exchange, borne, POLLS));
+        findChargeback(exchange, fact -> showOncePosted(exchange, new Borne(fact, sellerOf(fact, exchange)), POLLS));
     }
 
-    private static void findChargeback(Exchange exchange, Consumer<Borne> then) {
+    static void findChargeback(Exchange exchange, Consumer<Booked> then) {
         Numbered id = Numbered.parse(exchange, "f", exchange.target().segment(3))
                 .filter(each -> each.number() > 0)
                 .orElseThrow(AllocationRoutes::noSuchFact);
@@ -112,7 +112,7 @@ public final class AllocationRoutes {
             if (fact.movement().type() != Movement.Type.CHARGEBACK) {
                 throw Problem.invalid("id", "must be that of a chargeback");
             }
-            then.accept(new Borne(fact, sellerOf(fact, exchange)));
+            then.accept(fact);
         });
     }
 
@@ -134,7 +134,7 @@ public final class AllocationRoutes {
     }
 
     /** After a split, that may not be the shard that booked the fact. */
-    private static Shard ownerOf(Booked fact, Exchange exchange) {
+    static Shard ownerOf(Booked fact, Exchange exchange) {
         return exchange.placement().owner(ShardKinds.CHECKOUT, fact.checkout());
     }
 

@@ -12,6 +12,7 @@ import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
+import pay.tessaly.money.checkout.LegShare;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.reconcile.Movement;
 
@@ -104,11 +105,15 @@ public final class LateFactRoute {
                 .writeStringProperty("booked_at", Json.time(fact.bookedAtMs()));
         FundingJson.writeShares(fact.funding(), json);
         if (!fact.legs().isEmpty()) {
-            Json.objects(
-                    json,
-                    "legs",
-                    fact.legs(),
-                    leg -> FundingJson.party(leg.seller(), json).writeNumberProperty("amount", leg.amount()));
+            writeLegs(fact.legs(), json);
         }
+    }
+
+    static void writeLegs(List<LegShare> legs, JsonBuffer json) {
+        Json.objects(
+                json,
+                "legs",
+                legs,
+                leg -> FundingJson.party(leg.seller(), json).writeNumberProperty("amount", leg.amount()));
     }
 }

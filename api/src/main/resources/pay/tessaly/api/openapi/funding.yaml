@@ -13,8 +13,23 @@ calls:
     parameters:
       - {name: seller, in: query, description: "The seller or platform leg whose share is meant, if several legs share the chargeback.", schema: {$ref: Id}}
     answers: {200: Allocation}
+  PUT /v1/late-facts/{id}/shares:
+    operationId: divideChargeback
+    summary: Say which legs bear a chargeback of an order's one capture
+    description: The amounts add up to the chargeback, and a leg that is left out bears nothing. They can't change once a share is allocated or won.
+    body: ChargebackShares
+    answers: {200: ChargebackShares}
+  GET /v1/late-facts/{id}/shares:
+    operationId: getChargebackShares
+    summary: Read which legs bear a chargeback of an order's one capture now
+    answers: {200: ChargebackShares}
 
 schemas:
+  ChargebackShares:
+    type: object
+    required: [legs]
+    properties:
+      legs: {type: array, minItems: 1, maxItems: 50, items: {$ref: LegShare}}
   PlatformLeg:
     type: string
     pattern: '^[A-Za-z0-9][A-Za-z0-9_.-]{0,63}$'

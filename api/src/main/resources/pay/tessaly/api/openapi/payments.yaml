@@ -207,6 +207,7 @@ schemas:
         type: string
         format: date-time
         description: While a manual checkout waits for its capture, when it is voided instead. `timeout_s` starts at the capture.
+      capture_before: {type: string, format: date-time, description: 'When the hold expires at the gateway, if that has said so. `hold_expires_at` comes somewhat before.'}
       one_capture: {type: boolean, description: "Present if its gateway allows one capture for the order, so legs that are captured one by one wait for the last."}
       hold_in_doubt: {type: boolean, description: 'Present if a restore may have lost a cancel or timeout of this manual checkout. Its capture gets 409 `hold_in_doubt` until it is confirmed.'}
       finished_at: {$ref: Time}

@@ -95,10 +95,7 @@ record Bench(
         Secrets secrets = Secrets.fresh();
         try (RunFolder folder = RunFolder.create(keep)) {
             LocalCluster cluster = new LocalCluster(
-                    spec(folder.path(), secrets),
-                    tls,
-                    conditions.install(folder.path()),
-                    conditions.gatewayArguments());
+                    spec(folder.path(), secrets), tls, conditions.install(folder.path()), conditions.gatewayFlags());
             OnInterrupt.close(cluster, folder);
             UsageSampler usage = new UsageSampler(cluster);
             FaultPlayer faults = new FaultPlayer(workload, cluster, usage);

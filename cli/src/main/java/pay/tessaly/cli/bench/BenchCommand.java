@@ -75,6 +75,9 @@ public final class BenchCommand implements Callable<Integer> {
     @Option(names = "--gateway-http1", description = "The gateway speaks only HTTP/1.1. Not with --tls.")
     private boolean gatewayHttp1;
 
+    @Option(names = "--one-capture", description = "The gateway allows only one capture for an order.")
+    private boolean oneCapture;
+
     @Option(
             names = "--cold",
             description = "Start the load once the nodes are ready, without waiting for their rehearsals.")
@@ -141,7 +144,7 @@ public final class BenchCommand implements Callable<Integer> {
                 new Conditions(
                         conditions.topology(nodes),
                         conditions.slowNode(nodes, workload.durationS()),
-                        gatewayHttp1,
+                        gatewayFlags(),
                         cold));
         if (json != null) {
             prepare("--json", json);
@@ -152,6 +155,17 @@ public final class BenchCommand implements Callable<Integer> {
             Files.writeString(json, result.toJson().toPrettyString() + "\n");
         }
         return result.report().verdict().exitCode();
+    }
+
+    private List<String> gatewayFlags() {
+        List<String> flags = new ArrayList<>();
+        if (gatewayHttp1) {
+            flags.add("--http1");
+        }
+        if (oneCapture) {
+            flags.add("--one-capture");
+        }
+        return flags;
     }
 
     /** Fails before the run rather than after it, and leaves no older report to be taken for this run's. */

@@ -12,15 +12,11 @@ import pay.tessaly.cli.local.LocalCluster;
 import pay.tessaly.cli.local.LocalCluster.Extras;
 
 /** What a run's cluster has to cope with, beside its workload. */
-record Conditions(Topology topology, @Nullable SlowNode slow, boolean gatewayHttp1, boolean cold) {
-    static final Conditions IDEAL = new Conditions(Topology.LOOPBACK, null, false, false);
+record Conditions(Topology topology, @Nullable SlowNode slow, List<String> gatewayFlags, boolean cold) {
+    static final Conditions IDEAL = new Conditions(Topology.LOOPBACK, null, List.of(), false);
 
     boolean needsRelays() {
         return topology.needsRelays() || (slow != null && slow.slowdown() instanceof Slowdown.Network);
-    }
-
-    List<String> gatewayArguments() {
-        return gatewayHttp1 ? List.of("--http1") : List.of();
     }
 
     /** Puts what the nodes need into the run's folder, and returns how to start each. */

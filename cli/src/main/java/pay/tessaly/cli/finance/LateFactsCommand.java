@@ -1,5 +1,7 @@
 package pay.tessaly.cli.finance;
 
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.remote.Remote;
@@ -63,5 +65,25 @@ public final class LateFactsCommand extends RemoteCommand implements Callable<In
                                 ? Paths.path("/v1/late-facts/{}/allocation", id)
                                 : Paths.path("/v1/late-facts/{}/allocation?seller={}", id, seller),
                         Remote.fields("fee", fee, "tax", tax, "platform_share", platformShare, "disputed", disputed)));
+    }
+
+    @Command(
+            description = "Show or change which legs bear a chargeback of an order's one capture.",
+            footer = {"", "Example: tpay late-facts shares f2-17 ann=2500 bo=400"})
+    void shares(
+            @Parameters(index = "0", paramLabel = "ID", description = "The chargeback's id in the list.") String id,
+            @Parameters(index = "1..*", paramLabel = "LEG=MINOR_UNITS", description = "What each leg is to bear.")
+                    @Nullable
+                    Map<String, Long> wanted)
+            throws InterruptedException {
+        String path = Paths.path("/v1/late-facts/{}/shares", id);
+        if (wanted == null) {
+            output.object(remote().get(path));
+            return;
+        }
+        List<?> legs = wanted.entrySet().stream()
+                .map(leg -> Map.of("seller", leg.getKey(), "amount", leg.getValue()))
+                .toList();
+        output.object(remote().call("PUT", path, Remote.fields("legs", legs)));
     }
 }

@@ -27,6 +27,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.gatewaysimulator.GatewayServer;
 import pay.tessaly.gatewaysimulator.model.Schedule;
+import pay.tessaly.gatewaysimulator.model.Statement;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.EventLoops;
 import pay.tessaly.http.Headers;
@@ -120,6 +121,31 @@ class CarelessAdapterTest {
         assertThat(List.of(checks.idempotency(), checks.rejections()))
                 .extracting(Finding::verdict)
                 .containsOnly(Finding.Verdict.PASSED);
+    }
+
+    @Test
+    void anAdapterThatStatesOneCaptureIsHeldToThat() {
+        sandbox.oneCapture = true;
+        gateway.state(Statement.ofAccount(null, true));
+        Adapter right = adapter(request -> request, answer -> answer);
+        var checks = new ProtocolChecks(right, sandbox);
+        assertThat(List.of(
+                        checks.limitsOfOneCapture(),
+                        checks.voids(),
+                        checks.idempotency(),
+                        checks.settlements(),
+                        new HoldsCheck(right, sandbox).run()))
+                .extracting(Finding::verdict)
+                .containsOnly(Finding.Verdict.PASSED);
+
+        Adapter forgetful = adapter(request -> request, answer -> answer.replaceAll(",\"reason_9\":\"8+\"", ""));
+        assertThatThrownBy(new ProtocolChecks(forgetful, sandbox)::limitsOfOneCapture)
+                .hasMessageContaining("was shown as");
+
+        sandbox.oneCapture = false;
+        assertThatThrownBy(checks::limits).hasMessageContaining("a second capture");
+        gateway.state(Statement.TRUTH);
+        assertThatThrownBy(checks::limitsOfOneCapture).hasMessageContaining("although one_capture is stated");
     }
 
     @Test

@@ -352,7 +352,7 @@ public final class CallDispatcher {
         }
         if (!gatherer.take(inFlightCall, outcome) && (ended || !inFlightCall.isOver())) {
             gatherer.release(inFlightCall);
-            commit(Command.settle(outcome));
+            commit(Command.settle(outcome.readableAt(level())));
         }
     }
 

@@ -47,7 +47,8 @@ public record GatewayOperation(String id, JsonFields fields, GatewayNumber gatew
         METADATA,
         DECLINE_CODE,
         ACTION_URL,
-        PASSED_AT
+        PASSED_AT,
+        CAPTURE_BEFORE
     }
 
     private static final JsonFields.Names NAMES =
@@ -151,15 +152,17 @@ public record GatewayOperation(String id, JsonFields fields, GatewayNumber gatew
     }
 
     /** The operation counts without it. */
-    private long passedAtMs() {
-        String time = text(Field.PASSED_AT);
+    private long timeMs(Field field, long ifUntold) {
+        String time = text(field);
         try {
-            return time.isEmpty()
-                    ? GatewayResult.Decided.UNTOLD
-                    : Instant.parse(time).toEpochMilli();
+            return time.isEmpty() ? ifUntold : Instant.parse(time).toEpochMilli();
         } catch (DateTimeException | ArithmeticException _) {
-            return GatewayResult.Decided.UNTOLD;
+            return ifUntold;
         }
+    }
+
+    private long captureBeforeMs() {
+        return Math.max(0, timeMs(Field.CAPTURE_BEFORE, 0));
     }
 
     private static String checkedId(String id) {
@@ -225,7 +228,7 @@ public record GatewayOperation(String id, JsonFields fields, GatewayNumber gatew
     }
 
     public Trace trace(OperationRef ref) {
-        return new Trace(ref, id, traceStatus(), amount(), reason(), declineCode());
+        return new Trace(ref, id, traceStatus(), amount(), reason(), declineCode(), captureBeforeMs());
     }
 
     /** Whether the gateway started it by itself. Such an operation carries its parent's reference. */
@@ -241,10 +244,11 @@ public record GatewayOperation(String id, JsonFields fields, GatewayNumber gatew
             return new GatewayResult.Decided(true, checkedId(parent()));
         }
         if (has(Field.STATUS, "succeeded")) {
-            return new GatewayResult.Decided(true, id, "", passedAtMs());
+            return new GatewayResult.Decided(
+                    true, id, "", timeMs(Field.PASSED_AT, GatewayResult.Decided.UNTOLD), captureBeforeMs());
         }
         if (has(Field.STATUS, "declined")) {
-            return new GatewayResult.Decided(false, id, declineCode(), GatewayResult.Decided.UNTOLD);
+            return new GatewayResult.Decided(false, id, declineCode(), GatewayResult.Decided.UNTOLD, 0);
         }
         String url = has(Field.STATUS, "requires_action") ? text(Field.ACTION_URL) : "";
         return new GatewayResult.Pending(id, ACTION_URL.matcher(url).matches() ? url : "");

@@ -6,17 +6,25 @@ import pay.tessaly.money.saga.Outcome;
 
 /** What one exchange with the gateway showed of an operation. */
 public sealed interface GatewayResult {
-    /** @param passedAtMs when its shopper passed a challenge, or {@link #UNTOLD} */
-    record Decided(boolean succeeded, String operation, String declineCode, long passedAtMs) implements GatewayResult {
+    /**
+     * @param passedAtMs when its shopper passed a challenge, or {@link #UNTOLD}
+     * @param captureBeforeMs as an {@link Outcome}'s
+     */
+    record Decided(boolean succeeded, String operation, String declineCode, long passedAtMs, long captureBeforeMs)
+            implements GatewayResult {
         static final long UNTOLD = Long.MAX_VALUE;
 
         public Decided(boolean succeeded, String operation) {
-            this(succeeded, operation, "", UNTOLD);
+            this(succeeded, operation, "", UNTOLD, 0);
         }
 
         public Outcome toOutcome(OperationRef ref) {
             return new Outcome(
-                    ref, succeeded ? Outcome.Result.SUCCEEDED : Outcome.Result.DECLINED, operation, declineCode);
+                    ref,
+                    succeeded ? Outcome.Result.SUCCEEDED : Outcome.Result.DECLINED,
+                    operation,
+                    declineCode,
+                    captureBeforeMs);
         }
     }
 

@@ -92,7 +92,9 @@ final class SpareHold {
         proof.afterCanaries(
                 voidedMs,
                 () -> ask(gateway()::lookUp, capture, found -> {
-                    if (found instanceof GatewayResult.Decided(boolean succeeded, String operation, String _, long _)
+                    if (found
+                                    instanceof
+                                    GatewayResult.Decided(boolean succeeded, String operation, String _, long _, long _)
                             && succeeded
                             && !operation.equals(
                                     checkout.steps().capture(chargeOf(checkout)).operation())) {

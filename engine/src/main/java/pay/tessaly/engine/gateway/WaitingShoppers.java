@@ -312,8 +312,9 @@ public final class WaitingShoppers {
         long askedMs = dispatcher.loop().nowMs();
         gateway().read(wait.call, wait.challenge.operation(), answer -> {
             scheduler.observeRead(Priority.SHOPPER_READ, answer, askedMs);
-            if (passedInTime(wait, answer)) {
-                dispatcher.commit(new CheckoutCommand.PassedInTime(id));
+            if (passedInTime(wait, answer) && answer instanceof GatewayResult.Decided passed) {
+                Outcome hold = passed.toOutcome(wait.call.ref()).readableAt(dispatcher.level());
+                dispatcher.commit(new CheckoutCommand.PassedInTime(id, hold.captureBeforeMs()));
             } else if (answer instanceof GatewayResult.Decided decided && !decided.succeeded()) {
                 dispatcher.commit(Command.settle(decided.toOutcome(wait.call.ref())));
             }

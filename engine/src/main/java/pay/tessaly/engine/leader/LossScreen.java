@@ -89,6 +89,7 @@ final class LossScreen {
             case CheckoutCommand.AskRefund _,
                     CheckoutCommand.TryRefund _,
                     CheckoutCommand.RefundAll _,
+                    CheckoutCommand.Divide _,
                     CheckoutCommand.Allocate _ -> isRepeatable(Subjects.of(command));
             default -> isCurrent(Subjects.of(command));
         };

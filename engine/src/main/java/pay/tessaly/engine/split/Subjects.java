@@ -31,6 +31,7 @@ public final class Subjects {
             case CheckoutCommand.AskRefund refund -> refund.checkout();
             case CheckoutCommand.TryRefund refund -> refund.asked().checkout();
             case CheckoutCommand.RefundAll refund -> refund.checkout();
+            case CheckoutCommand.Divide divide -> divide.checkout();
             case CheckoutCommand.Allocate allocate -> allocate.asked().checkout();
             case CheckoutCommand.Posted _, CheckoutCommand.WakeDue _, CheckoutCommand.Park _ -> null;
         };

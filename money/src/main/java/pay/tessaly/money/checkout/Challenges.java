@@ -79,13 +79,18 @@ public final class Challenges {
     }
 
     /** It counts whenever it is applied, unless the wait has been given up. */
-    Reply passedInTime(String id, Context context) {
-        Checkout checkout = shard.findIdle(id);
+    Reply passedInTime(CheckoutCommand.PassedInTime passed, Context context) {
+        Checkout checkout = shard.findIdle(passed.id());
         Challenge challenge = checkout == null ? null : checkout.challenge();
         if (checkout != null && challenge != null) {
             CheckoutSignals.endWait(
                     checkout,
-                    new Outcome(authorizationOf(checkout), Outcome.Result.SUCCEEDED, challenge.operation()),
+                    new Outcome(
+                            authorizationOf(checkout),
+                            Outcome.Result.SUCCEEDED,
+                            challenge.operation(),
+                            "",
+                            passed.captureBeforeMs()),
                     context);
             save(checkout, true, PASSED, context);
         }

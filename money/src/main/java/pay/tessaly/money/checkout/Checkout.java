@@ -33,11 +33,6 @@ import pay.tessaly.money.saga.Stored;
  * Where the card pays nothing, a step stays unused and isn't waited for.
  */
 public final class Checkout implements Saga {
-    private static final long MANUAL_HOLD_MS = 7 * 24 * 3_600_000L;
-
-    /** An order's one capture may leave only at the deadline, with goods already shipped, so that comes this long before the hold ends. */
-    private static final long CAPTURE_MARGIN_MS = 6 * 3_600_000L;
-
     /** A gateway that authorized within this will capture as soon, so packing the checkout would be wasted. */
     private static final long QUICK_GATEWAY_MS = 150;
 
@@ -105,6 +100,10 @@ public final class Checkout implements Saga {
 
     int unposted;
     long deadlineMs;
+
+    /** When its hold expires, if the gateway said so while it awaited its capture request. Otherwise it is 0. */
+    long captureBeforeMs;
+
     long changedAtMs;
     Returns returns = Returns.NONE;
 
@@ -147,11 +146,7 @@ public final class Checkout implements Saga {
     }
 
     long firstDeadlineMs() {
-        return createdAtMs + (order.manualCapture() ? assumedHoldMs() : order.timeoutS() * 1000L);
-    }
-
-    private long assumedHoldMs() {
-        return MANUAL_HOLD_MS - (steps.oneCapture ? CAPTURE_MARGIN_MS : 0);
+        return createdAtMs + (order.manualCapture() ? HoldExpiry.assumedPatienceMs(steps) : order.timeoutS() * 1000L);
     }
 
     /** Only while it has no hold, and so no capture. */
@@ -164,7 +159,7 @@ public final class Checkout implements Saga {
 
     /** How long it has from the start of a payment attempt. */
     long patienceMs() {
-        return order.manualCapture() && !captureAsked ? assumedHoldMs() : order.timeoutS() * 1000L;
+        return order.manualCapture() && !captureAsked ? HoldExpiry.assumedPatienceMs(steps) : order.timeoutS() * 1000L;
     }
 
     /** Whether it was declined, and waits for another of its {@link PaymentAttempts}. */
@@ -437,6 +432,11 @@ public final class Checkout implements Saga {
 
     public Reason reason() {
         return steps.reason;
+    }
+
+    /** See {@link HoldExpiry}. It is 0 unless the gateway has stated it. */
+    public long captureBeforeMs() {
+        return captureBeforeMs;
     }
 
     public long createdAtMs() {

@@ -37,6 +37,7 @@ public sealed interface CheckoutCommand extends Command {
     int CANCEL_LEG = 31;
     int REFUND_ALL = 60;
     int ALLOCATE = 61;
+    int DIVIDE = 36;
     int CHALLENGED = 70;
     int RESUME = 71;
     int PASSED_IN_TIME = 72;
@@ -252,15 +253,18 @@ public sealed interface CheckoutCommand extends Command {
     }
 
     /** A read shows that the shopper passed before the deadline. */
-    record PassedInTime(String id) implements CheckoutCommand {
+    record PassedInTime(String id, long captureBeforeMs) implements CheckoutCommand {
         @Override
         public FeatureLevel since() {
-            return FeatureLevel.V0_3;
+            return captureBeforeMs == 0 ? FeatureLevel.V0_3 : FeatureLevel.V0_7;
         }
 
         @Override
         public void write(Encoder out) {
             out.number(PASSED_IN_TIME).text(id);
+            if (captureBeforeMs != 0) {
+                out.number(captureBeforeMs);
+            }
         }
     }
 
@@ -426,6 +430,19 @@ public sealed interface CheckoutCommand extends Command {
         }
     }
 
+    /** Finance says which legs bear a chargeback of an order's one capture. A leg that is left out bears nothing. */
+    record Divide(String checkout, String chargeback, List<LegShare> shares) implements CheckoutCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_7;
+        }
+
+        @Override
+        public void write(Encoder out) {
+            out.number(DIVIDE).text(checkout).text(chargeback).list(shares, LegShare::write);
+        }
+    }
+
     /** @param seller empty for all legs */
     record RefundAll(String checkout, String id, String seller, RefundNote note, long maxAmount)
             implements CheckoutCommand {
@@ -534,7 +551,7 @@ public sealed interface CheckoutCommand extends Command {
             case ATTEMPT ->
                 new Attempt(in.text(), in.count(), Tender.read(in), GatewayNumber.of(in.count()), in.flag());
             case RESUME -> new Resume(in.text());
-            case PASSED_IN_TIME -> new PassedInTime(in.text());
+            case PASSED_IN_TIME -> new PassedInTime(in.text(), in.remaining() > 0 ? in.number() : 0);
             case UNDO -> new Undo(in.text(), in.choice(Checkout.Reason.ALL));
             case OF_RESTORE -> new OfRestore(RestorationCommand.read(in));
             case WATCH_HOLD -> new WatchHold(in.text());
@@ -542,6 +559,7 @@ public sealed interface CheckoutCommand extends Command {
             case ASK_REFUND -> AskRefund.read(in);
             case TRY_REFUND -> new TryRefund(AskRefund.read(in));
             case REFUND_ALL -> RefundAll.read(in);
+            case DIVIDE -> new Divide(in.text(), in.text(), in.list(LegShare::read));
             case ALLOCATE -> new Allocate(ChargebackAllocation.read(in));
             case POSTED -> new Posted(in.count(), in.number());
             case WAKE_DUE, WAKE_URGENT -> new WakeDue(tag == WAKE_URGENT, in.count());

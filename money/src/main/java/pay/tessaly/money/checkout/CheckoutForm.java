@@ -54,6 +54,7 @@ final class CheckoutForm {
     private static final int CHALLENGE = 8;
     private static final int RETURNS = 9;
     private static final int ABANDONED = 10;
+    private static final int CAPTURE_BEFORE = 11;
     private static final int ATTEMPTS = 12;
     private static final int LAST_TAG = ATTEMPTS;
 
@@ -93,6 +94,7 @@ final class CheckoutForm {
                 .nested(CHALLENGE, steps.challenge)
                 .nested(RETURNS, checkout.returns.isEmpty() ? null : checkout.returns)
                 .nested(ABANDONED, steps.abandoned.isEmpty() ? null : steps.abandoned)
+                .number(CAPTURE_BEFORE, checkout.captureBeforeMs)
                 .nested(ATTEMPTS, steps.attempts)
                 .end();
         checkout.keyName.write(out);
@@ -139,6 +141,7 @@ final class CheckoutForm {
             steps.reason = pick(Reason.ALL, fields.count(REASON));
             checkout.unposted = fields.count(UNPOSTED);
             checkout.restores = fields.count(RESTORES);
+            checkout.captureBeforeMs = fields.number(CAPTURE_BEFORE);
             steps.perLeg = fields.nested(PER_LEG, PerLeg::read);
             steps.challenge = fields.nested(CHALLENGE, Challenge::read);
             checkout.returns = requireNonNullElse(fields.nested(RETURNS, Returns::read), Returns.NONE);

@@ -6,7 +6,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
@@ -129,11 +128,7 @@ public final class Clawbacks {
 
     /** What each leg would bear of a fact about several, were it booked now. Legs that bear nothing are left out. */
     public List<LegShare> sharesOf(Checkout checkout, Fact fact) {
-        long[] amounts = shared(checkout).divide(fact);
-        return IntStream.range(0, amounts.length)
-                .filter(leg -> amounts[leg] > 0)
-                .mapToObj(leg -> new LegShare(checkout.steps.partOf(leg), amounts[leg]))
-                .toList();
+        return LegShare.allOf(shared(checkout).divide(fact), checkout);
     }
 
     /** How much of each leg, by its position, the latest attempt at a charge's reversal leaves out. */
@@ -241,10 +236,13 @@ public final class Clawbacks {
     /** See {@link SharedCapture#divideWithout}. */
     void divideWithout(Checkout checkout, int leg, long card, int firstDispute, Context context) {
         SharedCapture capture = shared(checkout);
-        reviewMoved(checkout, capture, capture.divideWithout(leg, card, firstDispute, context.level()), context);
+        if (firstDispute < capture.disputeCount()) {
+            reviewMoved(checkout, capture, capture.divideWithout(leg, card, firstDispute, context.level()), context);
+        }
     }
 
-    private void reviewMoved(Checkout checkout, SharedCapture capture, long[] more, Context context) {
+    /** The legs that bear more go first, so that no payout slips between. */
+    void reviewMoved(Checkout checkout, SharedCapture capture, long[] more, Context context) {
         capture.save();
         checkout.steps
                 .legsOf(CheckoutSteps.NO_LEG)

@@ -119,7 +119,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
             case CheckoutCommand.Attempt asked ->
                 change(asked.id(), checkout -> PaymentAttempts.start(checkout, asked, context), context);
             case CheckoutCommand.Resume(String id) -> change(id, _ -> Verdict.OK, context);
-            case CheckoutCommand.PassedInTime(String id) -> challenges.passedInTime(id, context);
+            case CheckoutCommand.PassedInTime passed -> challenges.passedInTime(passed, context);
             case CheckoutCommand.Undo(String id, Checkout.Reason reason) ->
                 change(id, checkout -> CheckoutSignals.cancel(checkout, reason, context), context);
             case CheckoutCommand.WakeDue(boolean urgent, int limit) -> {
@@ -142,6 +142,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
             case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund asked) -> refunding.ask(asked, false, context);
             case CheckoutCommand.OfRestore(RestorationCommand asked) -> restoration.apply(asked, context);
             case CheckoutCommand.RefundAll asked -> refunding.askAll(asked, true, context);
+            case CheckoutCommand.Divide asked -> new DisputeShares(this).divide(asked, context);
             case CheckoutCommand.Allocate(ChargebackAllocation asked) -> clawbacks.allocate(asked, context);
         };
     }
@@ -490,6 +491,9 @@ public final class Orchestrator implements SagaStateMachine, Part {
 
     @Override
     public Reply show(String key) {
+        if (DisputeShares.isKey(key)) {
+            return new DisputeShares(this).show(key);
+        }
         if (ChargebackAllocation.isKey(key)) {
             return clawbacks.showAllocation(key);
         }

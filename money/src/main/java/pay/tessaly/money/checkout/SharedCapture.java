@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -172,6 +173,39 @@ final class SharedCapture {
         return more;
     }
 
+    /** Null for a dispute that isn't listed. */
+    long @Nullable [] sharesOf(String chargeback) {
+        int dispute = numberOf(chargeback);
+        return dispute < 0 ? null : byLeg(leg -> share(leg, dispute).amount);
+    }
+
+    private int numberOf(String chargeback) {
+        return balanceOf(legs[0]).disputeShares.stream()
+                .map(Share::dispute)
+                .toList()
+                .indexOf(chargeback);
+    }
+
+    /** Whether the amounts add up to the dispute, and no leg gets more than before unless it has that left to dispute. */
+    boolean hasRoomFor(String chargeback, long[] amounts) {
+        int dispute = numberOf(chargeback);
+        long[] most = byLeg(leg -> share(leg, dispute).amount + Math.max(0, undisputed(leg)));
+        return Arrays.stream(amounts).sum() == unwonOf(dispute)
+                && IntStream.range(0, most.length).allMatch(leg -> amounts[leg] <= most[leg]);
+    }
+
+    /** Returns how much more each leg has been charged back. */
+    long[] move(String chargeback, long[] amounts, FeatureLevel level) {
+        int dispute = numberOf(chargeback);
+        long[] more = new long[amounts.length];
+        replace(dispute, byLeg(leg -> share(leg, dispute).weight), amounts, more, level);
+        return more;
+    }
+
+    boolean mayMove(String chargeback) {
+        return mayMove(numberOf(chargeback));
+    }
+
     private boolean mayMove(int dispute) {
         return Arrays.stream(legs)
                 .allMatch(leg -> share(leg, dispute).unwon == share(leg, dispute).amount
@@ -243,7 +277,7 @@ final class SharedCapture {
         return amounts;
     }
 
-    private int disputeCount() {
+    int disputeCount() {
         return balanceOf(legs[0]).disputeShares.size();
     }
 

@@ -20,6 +20,9 @@ final class StepOutcomes {
                 : checkout.steps.chargeOf(outcome.ref().part());
         Step step = checkout.steps.find(kind, charge);
         boolean isNews = step != null && step.settle(outcome, context.nowMs());
+        if (isNews && kind == Kind.AUTHORIZATION && outcome.captureBeforeMs() != 0) {
+            HoldExpiry.take(checkout, outcome.captureBeforeMs(), context);
+        }
         if (isNews) {
             follow(checkout, kind, charge, context);
         }

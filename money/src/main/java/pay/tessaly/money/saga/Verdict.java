@@ -56,7 +56,10 @@ public enum Verdict implements Reply {
     ATTEMPT_NOT_DUE,
     /** A seller's destination has another version than the change names. */
     DESTINATION_CHANGED,
-    PAYOUT_OPEN;
+    PAYOUT_OPEN,
+    /** A chargeback that legs share is allocated or won in part, or its checkout isn't sold. */
+    SHARES_FIXED,
+    SHARES_DONT_FIT;
 
     public static final List<Verdict> ALL = List.of(values());
 

@@ -20,6 +20,7 @@ import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
+import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Outcome.Result;
 import pay.tessaly.money.saga.Requester;
 import pay.tessaly.money.saga.Verdict;
@@ -162,6 +163,39 @@ class OneCaptureTest {
         tell(Movement.Type.CHARGEBACK_REVERSAL, 2000);
         assertThat(List.of(balance("seller:a:payable"), balance("seller:b:payable"), balance("platform:goodwill")))
                 .containsExactly(3000L, 1000L, 0L);
+    }
+
+    @Test
+    void financeMovesAChargebackBetweenLegsUntilAShareIsAllocated() {
+        shop.settle(Kind.CAPTURE, "", Result.SUCCEEDED);
+        tell(Movement.Type.CHARGEBACK, 2000);
+        assertThat(shop.apply(division(999, 1001))).isEqualTo(Verdict.SHARES_DONT_FIT);
+        assertThat(shop.apply(division(1000, 999))).isEqualTo(Verdict.SHARES_DONT_FIT);
+        assertThat(shop.apply(division(1000, 1000))).isEqualTo(Verdict.OK);
+        assertThat(List.of(balance("seller:a:payable"), balance("seller:b:payable")))
+                .containsExactly(2000L, 0L);
+        shop.apply(allocation("b", 1000));
+        assertThat(List.of(shop.apply(division(1000, 1000)), shop.apply(division(1999, 1))))
+                .containsExactly(Verdict.OK, Verdict.SHARES_FIXED);
+        tell(Movement.Type.CHARGEBACK_REVERSAL, 2000);
+        assertThat(List.of(balance("seller:a:payable"), balance("seller:b:payable")))
+                .containsExactly(3000L, 1000L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"114, 108", "720, 714", "4, 3", "-1, 162"})
+    void aHoldIsGivenUpBeforeTheExpiryThatTheGatewayStates(long statedH, long deadlineH) {
+        var submit = new CheckoutCommand.Submit("c", new Order("u", "USD", "tok", 900, true, LEGS));
+        shop = new ReconciledShop(FeatureLevel.LATEST, submit.withOneCapture());
+        long createdMs = shop.checkout().createdAtMs();
+        long statedMs = statedH < 0 ? createdMs : createdMs + statedH * 3_600_000;
+        shop.apply(new CheckoutCommand.Settle(
+                new Outcome(shop.openCalls().getFirst().ref(), Result.SUCCEEDED, "hold", "", statedMs)));
+        assertThat(shop.checkout().timesOutAtMs()).isEqualTo(createdMs + deadlineH * 3_600_000);
+    }
+
+    private static CheckoutCommand division(long a, long b) {
+        return new CheckoutCommand.Divide("c", "fact-1", List.of(new LegShare("a", a), new LegShare("b", b)));
     }
 
     private static CheckoutCommand allocation(String seller, long amount) {

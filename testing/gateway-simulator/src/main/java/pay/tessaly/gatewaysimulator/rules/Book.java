@@ -34,6 +34,9 @@ final class Book {
     volatile boolean declinesDisputedRefunds;
     volatile boolean oneCapture;
 
+    /** 0 if holds never expire. */
+    volatile long holdUs;
+
     private final Object[] familyLocks;
     private final TextIndex byReference;
     private final TextIndex faultedReferences;
@@ -69,7 +72,7 @@ final class Book {
             operation = appendRoot(draft, issuerDeclines, pending);
         } else {
             synchronized (lock(parent)) {
-                operation = append(draft, decline(draft.order(), parent, issuerDeclines), pending);
+                operation = append(draft, decline(draft, parent, issuerDeclines), pending);
                 if (operation.type() == OperationType.CAPTURE) {
                     parent.addCapture(operation);
                 }
@@ -109,13 +112,16 @@ final class Book {
         }
     }
 
-    private Decline decline(Order order, Operation parent, boolean issuerDeclines) {
+    private Decline decline(Draft draft, Operation parent, boolean issuerDeclines) {
+        Order order = draft.order();
         Magic magic = parent.magic();
         if (order.type() == OperationType.CAPTURE) {
             if (parent.status() != OperationStatus.SUCCEEDED) {
                 return Decline.AUTHORIZATION_DECLINED;
             } else if (parent.has(Mark.VOIDED)) {
                 return Decline.AUTHORIZATION_VOIDED;
+            } else if (holdUs > 0 && draft.createdUs() >= parent.createdUs() + holdUs) {
+                return Decline.AUTHORIZATION_EXPIRED;
             } else if (order.amount() > parent.uncovered()) {
                 return Decline.EXCEEDS_AUTHORIZATION;
             } else if (parent.captures() >= (oneCapture ? 1 : CAPTURES_MAX)) {

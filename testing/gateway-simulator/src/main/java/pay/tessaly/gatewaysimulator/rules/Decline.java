@@ -16,7 +16,8 @@ enum Decline {
     ACCOUNT_CLOSED,
     /** The card needs a challenge, and the request gave no address to return to. */
     AUTHENTICATION_REQUIRED,
-    AUTHENTICATION_FAILED;
+    AUTHENTICATION_FAILED,
+    AUTHORIZATION_EXPIRED;
 
     OperationStatus outcome() {
         return this == NONE ? OperationStatus.SUCCEEDED : OperationStatus.DECLINED;

@@ -104,6 +104,12 @@ record OperationJson(Book book) {
                     "passed_at",
                     Instant.ofEpochMilli(operation.decidedUs() / 1000).toString());
         }
+        if (status == OperationStatus.SUCCEEDED && operation.type() == OperationType.AUTHORIZATION && book.holdUs > 0) {
+            json.writeStringProperty(
+                    "capture_before",
+                    Instant.ofEpochMilli((operation.createdUs() + book.holdUs) / 1000)
+                            .toString());
+        }
         json.writeObjectPropertyStart("metadata");
         labels.metadata().forEach(json::writeStringProperty);
         json.writeEndObject();

@@ -1,6 +1,7 @@
 package pay.tessaly.gatewaysimulator.rules;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import java.io.DataInput;
 import java.io.DataOutput;
@@ -124,6 +125,7 @@ public final class SimulatedGateway {
     public void state(Statement statement) {
         profile.state(statement);
         book.oneCapture = statement.oneCapture();
+        book.holdUs = 1000 * requireNonNullElse(statement.holdMs(), 0L);
     }
 
     public Statement statement() {

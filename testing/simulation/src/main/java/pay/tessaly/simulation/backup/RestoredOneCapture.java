@@ -30,9 +30,10 @@ public final class RestoredOneCapture extends RestoreScenario {
     public RestoredOneCapture(World world) {
         super(world);
         world.gateway().setWeather(Weather.INSTANT);
+        world.gateway().state("{\"hold_ms\": " + 5 * DAY_MS + '}');
         place("expired", "tok", "manual", LEGS);
         world.machines().forEach(Machine::kill);
-        world.time().passMs(6 * DAY_MS + 17 * 3_600_000);
+        world.time().passMs(4 * DAY_MS + 17 * 3_600_000);
         world.machines().forEach(Machine::start);
         List.of("shipped", "half").forEach(id -> place(id, "tok", "manual", LEGS));
         place("declined", "tok_decline_capture", "manual", LEGS);
@@ -50,6 +51,8 @@ public final class RestoredOneCapture extends RestoreScenario {
             post(id + "/legs/c/capture", "");
         }
         place("lost", "tok", "automatic", LEGS);
+        place("lost-hold", "tok", "manual", LEGS);
+        JsonNode expiry = client.get("/v1/checkouts/lost-hold").path("capture_before");
         long refunded = world.time().between(1, 500);
         long disputed = world.time().between(1, 1000);
         refund("shipped", "c", 30);
@@ -67,6 +70,7 @@ public final class RestoredOneCapture extends RestoreScenario {
 
         RestoreSteps steps = restoreAndPromote(copy, backup);
         client.insist("PUT", "/v1/checkouts/lost", order("tok", "automatic", LEGS.reversed()), _ -> {});
+        client.insist("PUT", "/v1/checkouts/lost-hold", order("tok", "manual", LEGS), _ -> {});
         // A parked hold that has no row is looked up only when a request concerns it.
         client.insist("POST", "/v1/checkouts/declined/legs/a/capture", REDUCED, _ -> {});
         world.time().passMs(70_000);
@@ -75,6 +79,8 @@ public final class RestoredOneCapture extends RestoreScenario {
         world.time().passMs(10_000);
         Violation.unless(books().equals(before), "the books had %s, and now have %s", before, books());
         Violation.unless(movements().size() == movedBefore, "money moved again: %s", movements());
+
+        expect(client.await("GET", "/v1/checkouts/lost-hold", ""), "/capture_before", expiry.asString());
 
         // Its leg's capture made no call, so only its client can tell of it.
         expect(client.await("GET", "/v1/checkouts/half", ""), "/hold_in_doubt", "true");

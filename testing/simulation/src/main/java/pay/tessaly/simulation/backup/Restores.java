@@ -151,7 +151,7 @@ public final class Restores implements Scenario {
 
     private void checkForgottenAreNamed(Set<String> moved) {
         Set<String> forgotten = new TreeSet<>(moved);
-        entries().forEach(entry -> forgotten.remove(entry.substring(entry.indexOf(' ') + 1)));
+        entries().forEach(entry -> forgotten.remove(entry.substring(entry.lastIndexOf(' ') + 1)));
         Set<String> named = openBreaks().stream()
                 .map(found -> found.path("gateway_operation").asString())
                 .collect(Collectors.toCollection(TreeSet::new));

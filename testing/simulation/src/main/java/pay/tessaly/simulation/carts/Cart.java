@@ -156,7 +156,8 @@ final class Cart {
     private Optional<OperationRecord> made(OperationType type, JsonNode leg) {
         return world.gateway().operations().stream()
                 .filter(each -> each.type() == type && each.status() == OperationStatus.SUCCEEDED)
-                .filter(each -> id.equals(each.checkout()) && Orders.nameOf(leg).equals(each.seller()))
+                .filter(each -> id.equals(each.checkout())
+                        && (each.seller() == null || Orders.nameOf(leg).equals(each.seller())))
                 .findFirst();
     }
 
@@ -187,8 +188,11 @@ final class Cart {
                 tell("chargeback-reversals", partOf(chargeback), chargeback);
             }
         };
-        if (time.chance(0.7)) {
+        if (capture.seller() == null && factsRace && time.chance(0.5)) {
+            moveTo(leg, chargeback, mayWin);
+        } else if (time.chance(0.7)) {
             allocate(
+                    Orders.nameOf(leg),
                     chargeback,
                     draw.shares(leg.has("capture") ? leg.path("capture") : leg, draw.between(1, chargeback.amount())),
                     mayWin);
@@ -202,9 +206,29 @@ final class Cart {
                 .put("amount", time.chance(0.5) ? operation.amount() : draw.between(1, operation.amount()));
     }
 
-    private void allocate(OperationRecord chargeback, JsonNode shares, Runnable then) {
+    /** It is refused if the leg has too little left, or shares its capture with no other. */
+    private void moveTo(JsonNode leg, OperationRecord chargeback, Runnable then) {
+        String body =
+                "{\"legs\": [{\"seller\": \"%s\", \"amount\": %d}]}".formatted(Orders.nameOf(leg), chargeback.amount());
         findAllocation(
                 chargeback.id(),
+                "",
+                "",
+                target -> send("PUT", target.replace("/allocation", "/shares"), body, reply -> {
+                    Violation.unless(
+                            reply.status() == 422
+                                    || reply.body().at("/legs/0/amount").asLong(0) == chargeback.amount(),
+                            "a chargeback wasn't moved: %s",
+                            reply);
+                    time.count("chargebacks moved between legs", reply.isSuccess() ? 1 : 0);
+                    then.run();
+                }));
+    }
+
+    private void allocate(String leg, OperationRecord chargeback, JsonNode shares, Runnable then) {
+        findAllocation(
+                chargeback.id(),
+                leg,
                 "",
                 target -> send("PUT", target, shares.toString(), reply -> {
                     calls.add(new Call("PUT", target, shares, reply));
@@ -213,7 +237,7 @@ final class Cart {
     }
 
     /** Waits until the chargeback is booked. */
-    private void findAllocation(String operation, String after, Consumer<String> then) {
+    private void findAllocation(String operation, String leg, String after, Consumer<String> then) {
         send(
                 "GET",
                 "/v1/late-facts?limit=1000" + after,
@@ -226,11 +250,13 @@ final class Cart {
                         .findFirst()
                         .ifPresentOrElse(
                                 fact -> then.accept(
-                                        "/v1/late-facts/" + fact.path("id").asString() + "/allocation"),
+                                        "/v1/late-facts/" + fact.path("id").asString() + "/allocation"
+                                                + (fact.has("legs") && !leg.isEmpty() ? "?seller=" + leg : "")),
                                 () -> later(
                                         page.text("next").isEmpty() ? 2000 : 0,
                                         () -> findAllocation(
                                                 operation,
+                                                leg,
                                                 page.text("next").isEmpty() ? "" : "&after=" + page.text("next"),
                                                 then))));
     }
@@ -241,7 +267,7 @@ final class Cart {
             if (!call.reply.isSuccess()
                     || call.reply.text("reason").equals("exceeds_captured")
                     || (call.reply.body().has("refunds") && call.reply.number("amount") == 0)
-                    || call.target.endsWith("/allocation") != allocations) {
+                    || call.target.contains("/allocation") != allocations) {
                 continue;
             }
             Consumer<String> again = target -> resend(call, target, reply -> {
@@ -258,7 +284,8 @@ final class Cart {
             });
             steps.add(
                     allocations
-                            ? () -> findAllocation(call.reply.text("gateway_operation"), "", again)
+                            ? () -> findAllocation(
+                                    call.reply.text("gateway_operation"), Orders.nameOf(call.reply.body()), "", again)
                             : () -> again.accept(call.target));
         }
         goOn();

@@ -165,7 +165,7 @@ public final class Carts implements Scenario {
                         .findValuesAsString("id")
                         .forEach(id -> earlyActs.add("refund " + cart.id + ' ' + id));
             }
-            if (call.target().endsWith("/allocation") && call.reply().isSuccess()) {
+            if (call.target().contains("/allocation") && call.reply().isSuccess()) {
                 acts.add("chargeback " + cart.id + ' ' + call.reply().text("gateway_operation"));
             }
             Violation.unless(
@@ -175,16 +175,19 @@ public final class Carts implements Scenario {
                     call);
         }
         time.count("orders with no card", card == 0 ? 1 : 0);
+        List<OperationRecord> byLegs = checkout.has("one_capture")
+                ? new SharedOperations(world, checkout, refunds).byLeg(operations)
+                : operations;
         long unclaimed = 0;
         for (int leg = 0; leg < checkout.path("legs").size(); leg++) {
             Map<String, Long> posted = byLeg.getOrDefault(
                     cart.id + ' ' + Orders.nameOf(checkout.path("legs").path(leg)), Map.of());
-            unclaimed += new LegModel(cart, leg, checkout, refunds, operations, posted).check(time);
+            unclaimed += new LegModel(cart, leg, checkout, refunds, byLegs, posted).check(time);
         }
         time.count(
                 "allocated chargebacks",
                 cart.calls.stream()
-                        .filter(call -> call.target().endsWith("/allocation")
+                        .filter(call -> call.target().contains("/allocation")
                                 && call.reply().isSuccess())
                         .count());
         return unclaimed;
@@ -227,7 +230,7 @@ public final class Carts implements Scenario {
                     .get("/v1/audit?limit=17"
                             + (page == null ? "" : "&after=" + page.path("next").asString()));
             for (JsonNode event : page.path("events")) {
-                String kind = event.path("type").asString().replaceFirst("\\..*", "");
+                String kind = event.path("type").asString().replaceFirst("\\.(?!divided).*", "");
                 Violation.unless(
                         latest.compareTo(event.path("timestamp").asString()) <= 0, "%s is out of order", event);
                 latest = event.path("timestamp").asString();

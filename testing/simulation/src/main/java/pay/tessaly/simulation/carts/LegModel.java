@@ -160,7 +160,7 @@ final class LegModel {
     private void checkPlatform(List<JsonNode> standing, long kept, long charged, boolean hasFailed) {
         JsonNode allocation = cart.calls.stream()
                 .filter(call -> disputed() > 0
-                        && call.target().endsWith("/allocation")
+                        && call.target().contains("/allocation")
                         && call.reply().isSuccess()
                         && Orders.nameOf(call.reply().body()).equals(name))
                 .map(Cart.Call::body)

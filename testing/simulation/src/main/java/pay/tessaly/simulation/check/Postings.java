@@ -34,4 +34,9 @@ public final class Postings {
                 .mapToLong(entry -> sum(entry, read.text("account"), side))
                 .sum();
     }
+
+    /** What each leg bears of a late fact or a refund, with its name and amount. */
+    public static Stream<JsonNode> sharesOf(JsonNode fact) {
+        return fact.has("legs") ? fact.path("legs").valueStream() : Stream.of(fact);
+    }
 }

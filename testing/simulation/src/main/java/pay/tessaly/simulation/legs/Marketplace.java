@@ -67,7 +67,9 @@ public final class Marketplace implements Scenario {
         long createdMs = Instant.parse(
                         expiring.getFirst().shown().path("created_at").asString())
                 .toEpochMilli();
-        long lifeMs = 7 * 86_400_000L - (world.gateway().hasOneCapture() ? 6 * 3_600_000L : 0);
+        Long statedMs = world.gateway().holdMs();
+        long marginMs = world.gateway().hasOneCapture() ? 6 * 3_600_000L : statedMs == null ? 0 : 15 * 60_000L;
+        long lifeMs = (statedMs == null ? 7 * 86_400_000L : statedMs) - marginMs;
         time.passMs(createdMs + lifeMs - time.between(5000, 9000) - Timeline.EPOCH_MS - time.nowMs());
         world.machines().forEach(Machine::start);
         await(world::isReady, "the cluster didn't come back");

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import pay.tessaly.simulation.check.Postings;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -19,7 +21,8 @@ final class Amendments {
 
     private record Figure(String seller, String field) {}
 
-    private record Change(Figure figure, long amount) {}
+    /** It has several figures if legs share a chargeback. */
+    private record Change(Map<Figure, Long> amounts) {}
 
     private Amendments() {}
 
@@ -68,7 +71,7 @@ final class Amendments {
 
     private static Map<Figure, Long> less(Map<Figure, Long> figures, Change change) {
         Map<Figure, Long> left = new HashMap<>(figures);
-        left.merge(change.figure, -change.amount, Long::sum);
+        change.amounts.forEach((figure, amount) -> left.merge(figure, -amount, Long::sum));
         return left;
     }
 
@@ -91,10 +94,11 @@ final class Amendments {
                         data.path("reason").asString().equals("declined") ? List.of(1, -1) : List.of();
                     default -> List.of();
                 };
-                Figure figure = new Figure(
-                        data.path("seller").asString(""), type.startsWith("refund.") ? REFUNDED : CHARGED_BACK);
-                signs.forEach(sign -> changes.add(
-                        new Change(figure, sign * data.path("amount").asLong())));
+                String field = type.startsWith("refund.") ? REFUNDED : CHARGED_BACK;
+                signs.forEach(sign -> changes.add(new Change(Postings.sharesOf(data)
+                        .collect(Collectors.toMap(
+                                share -> new Figure(share.path("seller").asString(""), field),
+                                share -> sign * share.path("amount").asLong())))));
             }
         }
         return asShown(changes);
@@ -105,12 +109,15 @@ final class Amendments {
         Map<Figure, Long> nets = new HashMap<>();
         List<Change> shown = new ArrayList<>();
         for (Change change : booked) {
-            long net = nets.merge(change.figure, change.amount, Long::sum);
-            long amount = change.figure.field.equals(CHARGED_BACK)
-                    ? Math.max(0, net) - Math.max(0, net - change.amount)
-                    : change.amount;
-            if (amount != 0) {
-                shown.add(new Change(change.figure, amount));
+            Map<Figure, Long> amounts = new HashMap<>();
+            change.amounts.forEach((figure, amount) -> {
+                long net = nets.merge(figure, amount, Long::sum);
+                amounts.put(
+                        figure,
+                        figure.field.equals(CHARGED_BACK) ? Math.max(0, net) - Math.max(0, net - amount) : amount);
+            });
+            if (!isZero(amounts)) {
+                shown.add(new Change(amounts));
             }
         }
         return shown;

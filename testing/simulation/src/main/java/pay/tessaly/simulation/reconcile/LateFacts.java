@@ -16,6 +16,7 @@ import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.http.Response;
+import pay.tessaly.simulation.check.Postings;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
@@ -239,8 +240,7 @@ public final class LateFacts {
             } else if (each.type().isStartedByGateway()) {
                 JsonNode fact =
                         listed.stream().filter(isOf(each.id())).findFirst().orElseThrow();
-                List<JsonNode> shares =
-                        fact.has("legs") ? fact.path("legs").valueStream().toList() : List.of(fact);
+                List<JsonNode> shares = Postings.sharesOf(fact).toList();
                 Violation.unless(
                         shares.stream()
                                         .mapToLong(share -> share.path("amount").asLong())

@@ -32,7 +32,25 @@ final class GatewayVariants {
     private static final Map<String, Integer> SECOND = Map.of("reconcile", 6, "carts", 1, "legs", 1, "lost-history", 1);
 
     private static final Map<String, Integer> ONE_CAPTURE = Map.ofEntries(
-            Map.entry("early-captures", 4), Map.entry("legs", 4), Map.entry("resend", 2), Map.entry("warehouse", 2));
+            Map.entry("faults", 30),
+            Map.entry("early-captures", 12),
+            Map.entry("challenges", 3),
+            Map.entry("legs", 4),
+            Map.entry("expiring-legs", 1),
+            Map.entry("split-legs", 1),
+            Map.entry("reconcile", 4),
+            Map.entry("carts", 3),
+            Map.entry("warehouse", 1),
+            Map.entry("console", 1),
+            Map.entry("broken-bounds", 3),
+            Map.entry("gateway-failover", 2),
+            Map.entry("restore", 2),
+            Map.entry("resend", 1),
+            Map.entry("early-resend", 1),
+            Map.entry("lost-history", 3),
+            Map.entry("carts-restore", 2),
+            Map.entry("restored-challenges", 1),
+            Map.entry("restored-failover", 1));
 
     private GatewayVariants() {}
 
@@ -49,6 +67,11 @@ final class GatewayVariants {
                                 "one-capture-",
                                 ONE_CAPTURE,
                                 world -> world.gateway().allowOneCapture()),
+                        variants(
+                                plain,
+                                "short-holds-",
+                                Map.of("expiring-legs", 1),
+                                world -> world.gateway().state("{\"hold_ms\": 410400000}")),
                         variants(plain, "long-ids-", LONG_IDS, GatewayVariants::lengthenIds),
                         variants(plain, "careless-feed-", Map.of("reconcile", 3), CarelessFeed::serve),
                         variants(plain, "emptied-feed-", Map.of("reconcile", 2), EmptiedFeed::serve),

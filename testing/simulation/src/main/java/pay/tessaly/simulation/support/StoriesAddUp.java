@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import pay.tessaly.simulation.check.Postings;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
@@ -105,8 +106,9 @@ public record StoriesAddUp(World world) implements Scenario {
     }
 
     private static long sum(Stream<JsonNode> facts, String checkout, String seller) {
-        return facts.filter(fact -> text(fact, "checkout").equals(checkout)
-                        && text(fact, "seller").equals(seller))
+        return facts.filter(fact -> text(fact, "checkout").equals(checkout))
+                .flatMap(Postings::sharesOf)
+                .filter(share -> text(share, "seller").equals(seller))
                 .mapToLong(fact -> fact.path("amount").asLong())
                 .sum();
     }

@@ -174,6 +174,11 @@ public final class CardGateway implements Surroundings {
         world.watchGateway();
     }
 
+    /** Null unless its holds state an expiry. */
+    public @Nullable Long holdMs() {
+        return gateway.statement().holdMs();
+    }
+
     public boolean hasOneCapture() {
         return gateway.statement().oneCapture();
     }

@@ -1,0 +1,13 @@
+# shellcheck shell=bash
+# An order with one capture, and the expiry that a gateway states.
+
+plant one-capture-at-first-leg one-capture-legs checkout/PerLeg 'steps.oneCapture && count(State.WAITING) > 0' false
+plant one-capture-booked-by-leg one-capture-legs reconcile/Booked '!ended.checkout().steps().hasOneCapture()' true
+plant plan-stays-at-failover one-capture-gateway-failover checkout/GatewayMoves 'asked.oneCapture()' steps.oneCapture
+plant reversal-withholds-one-leg one-capture-faults checkout/LegReview 'isOwn && checkout.steps.oneCapture' false
+plant dispute-ignores-refunds restored-one-capture checkout/Restoration 'place != null && shown.status() != Trace.Status.DECLINED' false
+plant win-to-first-leg one-capture-carts checkout/SharedCapture \
+  'dispute < 0 ? 0 : share(leg, dispute).unwon' 'leg == legs[0] ? balanceOf(leg).disputed() : 0'
+plant restored-plan-forgotten one-capture-lost-history recovery/RecordSearch 'hasCaptures(true) ||' 'false &&'
+plant expired-leg-restored-as-canceled restored-one-capture checkout/LegDecisions '? EXPIRED : CANCELED' '? CANCELED : CANCELED'
+plant stated-expiry-ignored short-holds-expiring-legs checkout/HoldExpiry 'lifeMs > 0' false
