@@ -127,3 +127,16 @@ spared as a relay can, and because only separate machines can show what a packet
 Ledger shards stop at 12 and not 48. A prototype that fed one shard of 0.4.0 directly, on three nodes of two cores, posted the entries of 74,000 checkouts a second in batches of one. It had no reads or payouts.
 The whole sale was later ramped to 90,000 on three nodes of six cores (fb75c74f). With one ledger shard its capacity was 69,750, and 48,750 within 100 ms at p99. With six it was 77,250 and 53,250, and the tools may have been the limit. Both audits were clean, and the CPUs waited 36 and 13 s for the host.
 A second run with one shard gave no result within its limit of 300 s, while the CPUs waited 1,392 s.
+
+## One connection for each peer
+
+From six nodes up, all of a node's reactors share one connection to each peer, which `Carriers` spreads over the shard reactors. A prototype with one thread for all peers took 12% off the median on twelve machines, and added 6% on three.
+
+These are three pairs in turn on one machine of 32 cores: six nodes of four, with `sale.json` shortened to 24 s, at 25,000 a second. All passed. In the first pair the CPUs waited 16 s for the host, and in the others about 3.
+
+| Connections to a peer | Added p50, ms | Added p99, ms | us a checkout | TCP segments a checkout, with HTTP's |
+| --- | --- | --- | --- | --- |
+| One for each reactor | 28.9; 24.8; 24.6 | 72; 43; 40 | 524; 517; 506 | 9.0; 9.6; 9.5 |
+| One | 27.5; 24.4; 24.6 | 50; 41; 40 | 507; 490; 492 | 8.9; 9.3; 9.2 |
+
+So it saved 3 to 5% of the CPU in each pair, and the extra hop didn't show. Segments fell less than expected, perhaps since only half of the reactors now host shards. It hasn't been run on separate machines.

@@ -54,6 +54,9 @@ public abstract class NodeCommand implements Callable<Integer> {
     /** After its last shard is handed over: time for load balancers to notice. */
     private static final long LINGER_NS = 1_200_000_000;
 
+    /** With fewer, each reactor fills its own packets, and handing them to another thread costs more than it saves. */
+    private static final int MIN_NODES_FOR_ONE_CONNECTION = 6;
+
     private static final Duration DRAIN = Duration.ofSeconds(2);
 
     @Mixin
@@ -134,6 +137,7 @@ public abstract class NodeCommand implements Callable<Integer> {
                 * roles.count()
                 * (view.hasPlacement() ? view.placement().members().size() : 0));
         network.limitStrangers(OpenFiles.OF_PROCESS.forStrangers());
+        network.shareConnections(roles.pairs(), () -> view.memberCount() >= MIN_NODES_FOR_ONE_CONNECTION);
         network.require(server.node()::requiredLevel);
         network.listen(group, listen, server.node()::receive);
         HttpServer served = HttpServer.start(fronts, http, httpTls, loop -> server.handler(loops.indexOf(loop)));

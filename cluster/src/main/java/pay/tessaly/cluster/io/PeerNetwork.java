@@ -2,6 +2,7 @@ package pay.tessaly.cluster.io;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.function.BooleanSupplier;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -46,7 +47,8 @@ import pay.tessaly.cluster.host.Network;
 
 /**
  * TCP between nodes. Each loop dials a peer when it first has a packet for it. Once two have dialled each other, both use
- * one of the two connections. TCP's acknowledgements then ride on packets, where each would have been a segment.
+ * one of the two connections. TCP's acknowledgements then ride on packets, where each would have been a segment. In a larger
+ * cluster, only one of the {@link Carriers} dials each peer.
  */
 public final class PeerNetwork implements Network {
     /** Above what any node makes now. A log of 0.4.0 can hold a larger entry, and its shard stands until that is replicated. */
@@ -93,6 +95,7 @@ public final class PeerNetwork implements Network {
     /** Accepted connections that have yet to prove themselves, oldest first. */
     private final LinkedHashSet<Channel> strangers = new LinkedHashSet<>();
 
+    private volatile @Nullable Carriers carriers;
     private long mostStrangers = MAX_STRANGERS;
 
     private volatile Supplier<FeatureLevel> requiredLevel = () -> FeatureLevel.V0_2;
@@ -219,10 +222,11 @@ public final class PeerNetwork implements Network {
         acceptedByLoop.get(loop).put(address, accepted);
         accepted.channel.closeFuture().addListener(_ -> acceptedByLoop.get(loop).remove(address, accepted));
         share(loop, address);
-        if (loop == 0) {
+        Carriers shared = carriers;
+        if (loop == 0 || (shared != null && loop == shared.loopOf(address))) {
             long periodMs = SharedAddresses.CHECK_EVERY_MS;
-            var checks = loops.getFirst()
-                    .scheduleWithFixedDelay(() -> checkAddress(accepted), periodMs, periodMs, TimeUnit.MILLISECONDS);
+            var checks = loops.get(loop)
+                    .scheduleWithFixedDelay(() -> checkAddress(loop, accepted), periodMs, periodMs, TimeUnit.MILLISECONDS);
             accepted.channel.closeFuture().addListener(_ -> checks.cancel(false));
         }
     }
@@ -231,9 +235,9 @@ public final class PeerNetwork implements Network {
      * An old connection outlives the move of a DNS name, so peers could for ever send to different processes. If another than the
      * linked one speaks from an address, a new dialling decides who has it. The other is told, by an empty packet.
      */
-    private void checkAddress(Accepted accepted) {
+    private void checkAddress(int home, Accepted accepted) {
         String address = accepted.peer.address();
-        Link link = linksByLoop.getFirst().get(address);
+        Link link = linksByLoop.get(home).get(address);
         if (!accepted.hasSpoken.getAndSet(false)
                 || link == null
                 || link.peer == null
@@ -241,7 +245,7 @@ public final class PeerNetwork implements Network {
             return;
         }
         open(
-                0,
+                home,
                 address,
                 (channel, holder) -> {
                     channel.close();
@@ -288,7 +292,11 @@ public final class PeerNetwork implements Network {
         link.proven = channel;
         channel.closeFuture().addListener(_ -> {
             if (channel.equals(link.proven)) {
-                onClosed.accept(address);
+                // One from before the sharing began closes when it has long been idle, which says nothing of the peer.
+                Carriers shared = carriers;
+                if (shared == null || !shared.areUsed() || shared.loopOf(address) == loop) {
+                    onClosed.accept(address);
+                }
                 redialLater(loop, address, link);
             }
         });
@@ -296,6 +304,28 @@ public final class PeerNetwork implements Network {
 
     @Override
     public void send(int loop, String address, byte[] packet) {
+        Carriers shared = carriers;
+        if (shared != null && shared.areUsed()) {
+            shared.send(address, packet);
+        } else {
+            write(loop, address, packet);
+            flush(loop, address);
+        }
+    }
+
+    /** While the condition holds, all loops share one connection to each peer, on one of the first {@code count} loops. */
+    public void shareConnections(int count, BooleanSupplier when) {
+        carriers = loops.size() == 1 ? null : new Carriers(loops.subList(0, count), own.address(), when, this::write, this::flush);
+    }
+
+    private void flush(int loop, String address) {
+        Link link = linksByLoop.get(loop).get(address);
+        if (link != null && link.proven != null) {
+            link.proven.flush();
+        }
+    }
+
+    private void write(int loop, String address, byte[] packet) {
         Link link = linksByLoop.get(loop).computeIfAbsent(address, _ -> dial(loop, address));
         if (link.proven == null) {
             if (link.waiting.size() < MAX_PACKETS_WHILE_DIALLING) {
@@ -303,7 +333,7 @@ public final class PeerNetwork implements Network {
             }
         } else if (link.proven.isWritable()) {
             ByteBuf frame = link.proven.alloc().ioBuffer(LENGTH_BYTES + packet.length);
-            link.proven.writeAndFlush(frame.writeInt(packet.length).writeBytes(packet), link.proven.voidPromise());
+            link.proven.write(frame.writeInt(packet.length).writeBytes(packet), link.proven.voidPromise());
         }
     }
 
@@ -321,8 +351,9 @@ public final class PeerNetwork implements Network {
                     receive(channel, packet -> deliver(peer, packet));
                     link.peer = peer;
                     use(channel, loop, address, link);
-                    send(loop, address, new byte[] {(byte) loop});
-                    link.waiting.forEach(packet -> send(loop, address, packet));
+                    write(loop, address, new byte[] {(byte) loop});
+                    link.waiting.forEach(packet -> write(loop, address, packet));
+                    channel.flush();
                     link.waiting.clear();
                     share(loop, address);
                 },

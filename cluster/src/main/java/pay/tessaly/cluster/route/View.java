@@ -69,7 +69,7 @@ public final class View {
     }
 
     /** By the saved placement, and 0 without one. */
-    int memberCount() {
+    public int memberCount() {
         Known now = known;
         return now == null ? 0 : now.memberCount;
     }
