@@ -18,4 +18,8 @@ The audit's own figures, from its larger sample and with compensated checkouts, 
 
 **Not measured.** What tracing 1% costs in CPU, and how well clocks are placed between real machines. A node's clock is placed once for a whole run, so drift moves time between neighbouring hops.
 
+Only a call's first request has a span. So if a capture is answered as pending, or has to be looked up, the rest of its time counts as waiting for commit 2, and the gateway's hop can be negative.
+
+At first a checkout's span never ended if its leader changed, and the spans under it had no parent. One run in ten of `SpanExportIT` showed that.
+
 The suite `traced` finds a context that reaches the log. It didn't find, in 8 seeds, a planted bug that loses the answers of traced writes, since its clients repeat those untraced. `TracingTest` has to catch that.

@@ -29,7 +29,9 @@ final class Carriers {
     private final Flusher flusher;
 
     Carriers(List<EventLoop> loops, String ownAddress, BooleanSupplier when, Writer writer, Flusher flusher) {
-        carriers = IntStream.range(0, loops.size()).mapToObj(index -> new Carrier(index, loops.get(index))).toList();
+        carriers = IntStream.range(0, loops.size())
+                .mapToObj(index -> new Carrier(index, loops.get(index)))
+                .toList();
         this.ownAddress = ownAddress;
         this.when = when;
         this.writer = writer;

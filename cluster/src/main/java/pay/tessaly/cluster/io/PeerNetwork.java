@@ -2,7 +2,6 @@ package pay.tessaly.cluster.io;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.function.BooleanSupplier;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
@@ -35,6 +34,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -226,7 +226,8 @@ public final class PeerNetwork implements Network {
         if (loop == 0 || (shared != null && loop == shared.loopOf(address))) {
             long periodMs = SharedAddresses.CHECK_EVERY_MS;
             var checks = loops.get(loop)
-                    .scheduleWithFixedDelay(() -> checkAddress(loop, accepted), periodMs, periodMs, TimeUnit.MILLISECONDS);
+                    .scheduleWithFixedDelay(
+                            () -> checkAddress(loop, accepted), periodMs, periodMs, TimeUnit.MILLISECONDS);
             accepted.channel.closeFuture().addListener(_ -> checks.cancel(false));
         }
     }
@@ -315,7 +316,9 @@ public final class PeerNetwork implements Network {
 
     /** While the condition holds, all loops share one connection to each peer, on one of the first {@code count} loops. */
     public void shareConnections(int count, BooleanSupplier when) {
-        carriers = loops.size() == 1 ? null : new Carriers(loops.subList(0, count), own.address(), when, this::write, this::flush);
+        carriers = loops.size() == 1
+                ? null
+                : new Carriers(loops.subList(0, count), own.address(), when, this::write, this::flush);
     }
 
     private void flush(int loop, String address) {

@@ -28,7 +28,8 @@ class CarriersTest {
     private static final int PATIENCE_MS = 60_000;
 
     private final EventLoopGroup group = new MultiThreadIoEventLoopGroup(LOOPS, EpollIoHandler.newFactory());
-    private final List<EventLoop> loops = Stream.generate(group::next).limit(LOOPS).toList();
+    private final List<EventLoop> loops =
+            Stream.generate(group::next).limit(LOOPS).toList();
     private final AtomicBoolean shares = new AtomicBoolean(true);
 
     private final class Peer {
@@ -42,19 +43,26 @@ class CarriersTest {
             address = "127.0.0.1:" + portNumber;
             network = new PeerNetwork(loops, address, "secret", null);
             network.shareConnections(LOOPS, shares::get);
-            port = network.listen(group, new InetSocketAddress(InetAddress.getLoopbackAddress(), portNumber), (_, packet) -> {
-                // The first packets may be read before the connection has moved to its loop.
-                if (packet[1] == 1) {
-                    readers.add(Thread.currentThread());
-                }
-                sendingLoops.add(packet[0]);
-            });
+            port = network.listen(
+                    group, new InetSocketAddress(InetAddress.getLoopbackAddress(), portNumber), (_, packet) -> {
+                        // The first packets may be read before the connection has moved to its loop.
+                        if (packet[1] == 1) {
+                            readers.add(Thread.currentThread());
+                        }
+                        sendingLoops.add(packet[0]);
+                    });
         }
 
         void keepSendingTo(Peer other) {
             for (byte index = 0; index < LOOPS; index++) {
                 byte loop = index;
-                var _ = loops.get(loop).scheduleWithFixedDelay(() -> network.send(loop, other.address, new byte[] {loop, (byte) (other.heardAll() ? 1 : 0)}), 0, 20, TimeUnit.MILLISECONDS);
+                var _ = loops.get(loop)
+                        .scheduleWithFixedDelay(
+                                () -> network.send(
+                                        loop, other.address, new byte[] {loop, (byte) (other.heardAll() ? 1 : 0)}),
+                                0,
+                                20,
+                                TimeUnit.MILLISECONDS);
             }
         }
 
@@ -87,7 +95,9 @@ class CarriersTest {
     void twoProcessesAtOneAddressAreNoticedOnALoopOtherThanTheFirst() throws Exception {
         Peer witness = new Peer(freePort());
         int portNumber = freePort();
-        while (new Carriers(loops, witness.address, () -> true, (_, _, _) -> {}, (_, _) -> {}).loopOf("127.0.0.1:" + portNumber) == 0) {
+        while (new Carriers(loops, witness.address, () -> true, (_, _, _) -> {}, (_, _) -> {})
+                        .loopOf("127.0.0.1:" + portNumber)
+                == 0) {
             portNumber = freePort();
         }
         witness.network.require(() -> FeatureLevel.V0_6);

@@ -222,7 +222,7 @@ public final class CheckoutLeader extends SagaLeader {
             return new Decision.CommitInstead(placed);
         }
         steps.admitted(submit.id());
-        tracer().checkoutAdmitted(submit.id());
+        tracer().checkoutAdmitted(context.shard().id(), submit.id());
         return new Decision.CommitInstead(placed.asProvedNew(orchestrator.level()));
     }
 
@@ -424,6 +424,7 @@ public final class CheckoutLeader extends SagaLeader {
     public void end() {
         super.end();
         relay.end();
+        tracer().leaderEnded(context.shard().id());
         shoppers.end();
 
         stopMeasuring.run();

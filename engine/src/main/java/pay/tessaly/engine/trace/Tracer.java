@@ -1,5 +1,7 @@
 package pay.tessaly.engine.trace;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -17,7 +19,7 @@ import pay.tessaly.money.saga.OperationRef;
  * <pre>
  * PUT /v1/checkouts/{id}      at the node that was called
  *   queue, commit             at the shard's leader, as for any write
- *   checkout                  until it is final, or waits for a person
+ *   checkout                  until it is final or waits for a person, or the leader changes
  *     gateway authorization, gateway capture, ...
  *     commit capturing, commit posting, commit completed, ...
  *     post                    one for each ledger shard
@@ -28,15 +30,12 @@ public final class Tracer {
     /** A caller who samples every request of a sale must not slow that sale down. */
     public static final int MAX_REQUESTS_PER_S = 500;
 
-    /** A checkout whose leader has changed is never seen to end here. */
-    private static final long MAX_CHECKOUT_US = 120_000_000;
-
     private static final int MAX_OPEN_CHECKOUTS = 4096;
 
     /** A span that has yet to end. */
     public record Open(SpanContext context, long parentId, long startUs) {}
 
-    private record Followed(Open span, Checkout.Phase phase) {}
+    private record Followed(Open span, int shard, Checkout.Phase phase) {}
 
     private final Loop loop;
     private final SpanLog log;
@@ -110,16 +109,26 @@ public final class Tracer {
     }
 
     /** The command that is being admitted starts this checkout. */
-    public void checkoutAdmitted(String id) {
+    public void checkoutAdmitted(int shard, String id) {
         if (!admitting.isEmpty()) {
-            Open span = start(admitting.getFirst());
-            checkouts.put(id, new Followed(span, Checkout.Phase.AUTHORIZING));
-            var oldest = checkouts.values().iterator();
-            while (span.startUs - oldest.next().span.startUs > MAX_CHECKOUT_US
-                    || checkouts.size() > MAX_OPEN_CHECKOUTS) {
-                oldest.remove();
+            checkouts.put(id, new Followed(start(admitting.getFirst()), shard, Checkout.Phase.AUTHORIZING));
+            if (checkouts.size() > MAX_OPEN_CHECKOUTS) {
+                endCheckout(checkouts.keySet().iterator().next());
             }
         }
+    }
+
+    /** The next leader knows nothing of these traces. Their spans end here, or those under them would have no parent. */
+    public void leaderEnded(int shard) {
+        checkouts.entrySet().stream()
+                .filter(each -> each.getValue().shard == shard)
+                .map(Map.Entry::getKey)
+                .toList()
+                .forEach(this::endCheckout);
+    }
+
+    private void endCheckout(String id) {
+        end(requireNonNull(checkouts.remove(id)).span, Span.Kind.INTERNAL, "checkout", id);
     }
 
     private @Nullable Followed followed(String id) {
@@ -135,11 +144,10 @@ public final class Tracer {
         boolean advanced = before.phase != checkout.phase();
         if (advanced) {
             record(before.span.context, "commit " + nameOf(checkout.phase()), roundSentUs, roundCommittedUs);
-            checkouts.put(checkout.key(), new Followed(before.span, checkout.phase()));
+            checkouts.put(checkout.key(), new Followed(before.span, before.shard, checkout.phase()));
         }
         if (checkout.isFinal() || checkout.phase() == Checkout.Phase.HELD || checkout.awaitsShopper()) {
-            checkouts.remove(checkout.key());
-            end(before.span, Span.Kind.INTERNAL, "checkout", checkout.key());
+            endCheckout(checkout.key());
         }
         return advanced ? before.span.context : null;
     }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.engine.trace.Tracer;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
@@ -86,6 +87,30 @@ class TracingTest {
         assertThat(spans())
                 .allMatch(span -> span.required("start_us").asLong()
                         <= span.required("end_us").asLong());
+    }
+
+    @Test
+    void aChangeOfLeaderLeavesNoSpanWithoutItsParent() {
+        Machine leader = api.leaderOf(api.world
+                .placement()
+                .orElseThrow()
+                .owner(ShardKinds.CHECKOUT, "c")
+                .id());
+        api.world
+                .gateways()
+                .forEach(gateway ->
+                        gateway.holdAnswers(request -> request.method().equals("POST") ? 500 : 0));
+        send(Client.ADMIN_KEY, SAMPLED, "PUT", "/v1/checkouts/c", ORDER);
+        api.time.passMs(300);
+        Runnable reconnect = api.cutOff(leader);
+        api.time.passMs(20_000);
+        reconnect.run();
+        api.time.passMs(20_000);
+
+        assertThat(tree())
+                .contains("checkout > gateway authorization")
+                .doesNotContain("checkout > commit completed")
+                .noneMatch(edge -> edge.startsWith("null"));
     }
 
     /** A repeat and a post are otherwise committed as they were sent. */
