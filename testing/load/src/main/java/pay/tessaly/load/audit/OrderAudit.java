@@ -129,6 +129,11 @@ record OrderAudit(OrderHistory seen, List<GatewayOperation> operations, List<Jou
                                         && hold.decidedUs() + skewUs >= seen.challengedUs),
                 Promise.ONCE,
                 "was authorized before its shopper passed the challenge");
+        require(
+                operations.stream().filter(each -> each.type() == OperationType.AUTHORIZATION).count() == shown.attemptCount()
+                        || !seen.order().isRetried(),
+                Promise.ONCE,
+                "shows " + shown.attemptCount() + " attempts, and the gateway has " + operations);
         if (holds.isEmpty()) {
             boolean wasDeclined = operations.stream()
                     .anyMatch(each -> each.type() == OperationType.AUTHORIZATION && isDeclined(each));
@@ -136,7 +141,7 @@ record OrderAudit(OrderHistory seen, List<GatewayOperation> operations, List<Jou
                     wasDeclined
                             && shown.status().equals("compensated")
                             && ("authorization_declined".equals(shown.reason())
-                                    || ("canceled".equals(shown.reason()) && challenge == Challenge.ABANDONED)),
+                                    || ("canceled".equals(shown.reason()) && (challenge == Challenge.ABANDONED || seen.order().isRetried()))),
                     Promise.MEANING,
                     "has no hold, and is " + shown + " with " + operations);
         }

@@ -15,15 +15,27 @@ public record ShownOrder(
         @Nullable Map<String, String> metadata,
         @Nullable Action action,
         @JsonProperty("one_capture") @Nullable Boolean oneCapture,
-        List<Leg> legs) {
+        List<Leg> legs,
+        @Nullable List<Attempt> attempts) {
     private static final List<Set<String>> STAGES = List.of(
             Set.of("pending"),
             Set.of("requires_action"),
+            Set.of("requires_payment_method"),
             Set.of("authorized", "capturing"),
             Set.of("compensating"),
             Set.of("completed", "compensated", "captured", "declined", "canceled"));
 
     public record Action(String url) {}
+
+    public record Attempt(String status) {}
+
+    public int attemptCount() {
+        return attempts == null ? 1 : attempts.size();
+    }
+
+    public boolean awaitsMethod() {
+        return status.equals("requires_payment_method");
+    }
 
     public record Terms(
             long amount,
@@ -65,13 +77,16 @@ public record ShownOrder(
 
     /** Whether the authorization's outcome is still open. */
     public boolean isAuthorizing() {
-        return stage(status) < stage("authorized");
+        return stage(status) <= stage("requires_action");
     }
 
     /** Whether the order and each of its legs can have got here from there. */
     public boolean mayFollow(ShownOrder earlier) {
         return version >= earlier.version
-                && mayBecome(earlier.status, status)
+                && attemptCount() >= earlier.attemptCount()
+                && (attemptCount() > earlier.attemptCount()
+                        ? stage(earlier.status) < stage("authorized")
+                        : mayBecome(earlier.status, status) && !(earlier.awaitsMethod() && status.matches("authorized|completed")))
                 && !(earlier.status.equals("compensating") && status.equals("completed"))
                 && IntStream.range(0, legs.size())
                         .allMatch(leg -> mayBecome(earlier.legs.get(leg).status, legs.get(leg).status));

@@ -10,8 +10,9 @@ import pay.tessaly.load.workload.Workload;
  * one of the plan's checkouts, so its sellers are those whose balances are read and paid out.
  *
  * @param refundsAll once it has completed, all that remains of it is refunded
+ * @param isRetried its first card is declined. The challenge is that of the second, whose decline makes the client cancel
  */
-public record MarketOrder(String id, String currency, Challenge challenge, boolean refundsAll, List<Leg> legs) {
+public record MarketOrder(String id, String currency, Challenge challenge, boolean refundsAll, List<Leg> legs, boolean isRetried) {
     /** Of the shoppers who meet 3-D Secure, this share fails it, and as many leave. */
     private static final double UNLUCKY_SHOPPERS = 0.1;
 
@@ -19,6 +20,10 @@ public record MarketOrder(String id, String currency, Challenge challenge, boole
     public static final String SHIPPING = "shipping";
 
     private static final long SHIPPING_PRICE = 599;
+
+    public MarketOrder(String id, String currency, Challenge challenge, boolean refundsAll, List<Leg> legs) {
+        this(id, currency, challenge, refundsAll, legs, false);
+    }
 
     public enum Challenge {
         NONE,
@@ -98,7 +103,8 @@ public record MarketOrder(String id, String currency, Challenge challenge, boole
                 plan.currency(checkout),
                 challenge,
                 random.nextDouble() < mix.refundedAll(),
-                legs);
+                legs,
+                random.nextDouble() < mix.retried() && legs.stream().anyMatch(leg -> leg.funded < leg.amount));
     }
 
     /** A gift card pays a third of the funded legs whole, and a coupon up to half of the others. */

@@ -1,5 +1,9 @@
 package pay.tessaly.load.traffic;
 
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
+
 import java.net.URI;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -25,6 +29,7 @@ final class Fulfilment {
 
     private static final String UNTIL_AUTHORIZED = WAIT + "&until=authorized";
     private static final long MAX_CHALLENGE_MS = 3000;
+    private static final long READ_AFTER_MS = 500;
 
     private final Stage stage;
     private final Client client;
@@ -38,6 +43,8 @@ final class Fulfilment {
 
     /** The shipped legs that wait for the order's one capture. */
     private final List<Integer> uncaptured = new ArrayList<>();
+    private final Set<String> acceptedTokens = new HashSet<>();
+    private long triesDueUs = Long.MAX_VALUE;
 
     /** @param toGateways posts to a path at the run's own gateways, as a shopper's browser would */
     Fulfilment(Stage stage, Client client, Consumer<String> toGateways, OrderHistory history) {
@@ -54,16 +61,45 @@ final class Fulfilment {
                 "shopper", order.id(),
                 "currency", order.currency(),
                 "capture", "manual",
-                "payment_method", order.challenge() == Challenge.NONE ? "tok_visa" : "tok_3ds",
+                "payment_method", order.isRetried() ? "tok_decline" : token("tok_visa"),
                 "metadata", calls.metadata(),
                 "legs", order.legs().stream().map(this::json).toList()));
         if (order.challenge() != Challenge.NONE) {
             body.put("three_d_secure", Map.of("return_url", "https://shop.example/return"));
         }
-        calls.awaitOrder(
-                new Call("PUT", UNTIL_AUTHORIZED, body, _ -> {}),
-                shown -> !shown.status().equals("pending"),
-                this::placed);
+        if (order.isRetried()) {
+            body.put("retry_until", Instant.EPOCH.plus(stage.clock().originEpochUs(), ChronoUnit.MICROS).plus(Duration.ofDays(1)).toString());
+        }
+        awaitAnswer(new Call("PUT", UNTIL_AUTHORIZED, body, _ -> {}));
+    }
+
+    private String token(String usual) {
+        return order.challenge() == Challenge.NONE ? usual : "tok_3ds";
+    }
+
+    private void awaitAnswer(Call call) {
+        calls.awaitOrder(call, shown -> !shown.status().equals("pending"), this::placed);
+    }
+
+    /** Either tab may win. If neither was saved, the order is still waiting when it is read, and both are sent again. */
+    private void tryAnotherCard() {
+        triesDueUs = Math.min(triesDueUs, stage.workload().pass().dueUs(stage.nowUs()));
+        if (stage.nowUs() > triesDueUs) {
+            history.broken(Promise.IN_TIME, "took no second attempt");
+            return;
+        }
+        int[] unanswered = {2};
+        for (String token : List.of(token("tok_left"), token("tok_right"))) {
+            byte[] body = Json.MAPPER.writeValueAsBytes(Map.of("payment_method", token));
+            client.send("PUT", order.path() + "/attempts/2", body, response -> {
+                if (Connections.isSaved(response) && acceptedTokens.add(token) && acceptedTokens.size() > 1) {
+                    history.broken(Promise.ONCE, "took two cards for one attempt");
+                }
+                if (--unanswered[0] == 0) {
+                    client.later(READ_AFTER_MS, () -> awaitAnswer(new Call("GET", WAIT + "&until=action")));
+                }
+            });
+        }
     }
 
     private Map<String, Object> json(MarketOrder.Leg leg) {
@@ -87,7 +123,11 @@ final class Fulfilment {
     }
 
     private void placed(ShownOrder shown) {
-        if (shown.isAuthorizing()) {
+        if (shown.awaitsMethod() && shown.attemptCount() == 1) {
+            tryAnotherCard();
+        } else if (shown.awaitsMethod()) {
+            calls.awaitOrder(new Call("POST", "/cancel" + WAIT), ShownOrder::isFinal, _ -> {});
+        } else if (shown.isAuthorizing()) {
             String page =
                     URI.create(Objects.requireNonNull(shown.action()).url()).getRawPath();
             client.later(client.random().nextLong(MAX_CHALLENGE_MS), () -> meetChallenge(page));

@@ -90,6 +90,7 @@ public record Workload(
      * @param reduced a share of the legs, as the rest are
      * @param shipping the share of orders with a platform leg
      * @param goodwill the share of refunds of which the platform bears half
+     * @param retried the share of orders whose first card is declined, and whose shopper then tries another from two tabs
      */
     public record Marketplace(
             double ordersPerCheckout,
@@ -103,7 +104,8 @@ public record Workload(
             double refunded,
             double funded,
             double shipping,
-            double goodwill) {}
+            double goodwill,
+            double retried) {}
 
     /** Reads a file, or throws {@link InvalidWorkloadException} naming the file and the field. */
     public static Workload read(Path file) {

@@ -183,7 +183,8 @@ final class WorkloadParser {
                 mix.share("refunded"),
                 mix.share("funded"),
                 mix.share("shipping"),
-                mix.share("goodwill"));
+                mix.share("goodwill"),
+                mix.share("retried"));
     }
 
     private static Workload.ManualCapture manualCapture(Fields manual) {
