@@ -17,7 +17,9 @@ import { division, nameOf, shareFields, sharesIn } from "./shares.js";
 import { followed } from "./toasts.js";
 
 /** Whether to offer a call that needs this scope. The node checks it again. @param {string} scope */
-export const may = (scope) => session.scope === "admin" || session.scope === scope;
+export const may = (scope) =>
+  ["admin", scope].includes(session.scope) ||
+  (session.scope === "finance" && ["payouts", "adjustments"].includes(scope));
 
 const WAIT = "?wait=5";
 

@@ -96,6 +96,12 @@ export async function request(method, path, body, isNew = async () => true, seen
     if (problem.code === "old_settings" && offered !== seenVersion) {
       return request(method, path, body, isNew, offered);
     }
+    // The console's next id stays the same until something is saved under it, so the user has no other way to ask again.
+    if (problem.code === "not_approved") {
+      await request("POST", url`/v1/approvals/${problem.approval}/reopen`);
+      const detail = "this request wasn't approved last time, and now awaits approval again";
+      throw new Problem(response.status, detail, "awaiting_approval");
+    }
     throw new Problem(response.status, problem.detail ?? `the answer had the status ${response.status}`, problem.code);
   }
   if (!/^(application\/json|text\/csv)/.test(response.headers.get("content-type") ?? "")) {

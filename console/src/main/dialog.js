@@ -1,7 +1,7 @@
 // Questions to the user. Money moves only by a press of the button that names its sum.
 
 /** @import { Child } from "./dom.js" */
-import { beginAttempts } from "./api.js";
+import { Problem, beginAttempts } from "./api.js";
 import { fieldsAround, form, h } from "./dom.js";
 import { sentence } from "./format.js";
 import { newId } from "./once.js";
@@ -67,9 +67,14 @@ export function ask(question, action) {
       }
       dialog.close();
     } catch (failure) {
-      showError(error, failure);
-      if (!dialog.open) {
-        tellFailure(title, failure);
+      if (failure instanceof Problem && failure.code === "awaiting_approval") {
+        tellSuccess(`Sent for approval. ${sentence(failure)}`);
+        dialog.close();
+      } else {
+        showError(error, failure);
+        if (!dialog.open) {
+          tellFailure(title, failure);
+        }
       }
     }
     pressed.toggleAttribute("disabled", false);

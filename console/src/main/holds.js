@@ -51,7 +51,7 @@ const release = ({ id, seller, reason }) =>
 
 /** @param {string} [seller] */
 export const holdButton = (seller) =>
-  may("finance") && button(seller ? "Hold payouts" : "Hold all payouts", () => place(seller));
+  (may("payouts") || may("adjustments")) && button(seller ? "Hold payouts" : "Hold all payouts", () => place(seller));
 
 /** @param {Hold[]} holds */
 export const holdNotices = (holds) =>
@@ -62,7 +62,7 @@ export const holdNotices = (holds) =>
         "warn",
         hold.seller ? "This seller's payouts are held" : "All payouts are held",
         `${hold.reason} · by the key ${hold.key}, ${time(hold.created_at)} UTC`,
-        may("finance") && button("Release the hold", () => release(hold)),
+        may("payouts") && button("Release the hold", () => release(hold)),
       ),
     ),
   );

@@ -11,6 +11,7 @@ const PATHS = {
   ledger: "M3 2h10v12H3zM6 2v12M8.5 5.5h2M8.5 8h2",
   reconciliation: "M2.5 5h11L11 2.5M13.5 11h-11L5 13.5",
   audit: "M8 2a2.75 2.75 0 1 0 0 5.5A2.75 2.75 0 0 0 8 2zM2.5 14a5.5 4.2 0 0 1 11 0",
+  approvals: "M8 1.5l5.5 2v4.5c0 3-2.3 5.3-5.5 6.5C4.8 13.3 2.5 11 2.5 8V3.5zM5.5 8l2 2 3-4",
   gateways: "M1.5 3.5h13v9h-13zM1.5 6.5h13M4 10h3",
   cluster: "M2 2h5v5H2zM9 2h5v5H9zM2 9h5v5H2zM9 9h5v5H9z",
   sandbox: "M5.5 2h5M6.5 2v4.5L2.5 14h11l-4-7.5V2M4.5 10.5h7",

@@ -7,6 +7,7 @@ import { Problem, moveTo, session, signOut } from "./api.js";
 import { form, h, patch } from "./dom.js";
 import { sentence, words } from "./format.js";
 import { icon } from "./icons.js";
+import { approvalsPage } from "./pages/approvals.js";
 import { auditPage } from "./pages/audit.js";
 import { chargebacksPage } from "./pages/chargebacks.js";
 import { checkoutPage } from "./pages/checkout.js";
@@ -41,6 +42,7 @@ const allPages = [
   { name: "checkouts", everyMs: 2000, show: (place) => (place.id ? checkoutPage(place) : checkoutsPage(place)) },
   { name: "sellers", everyMs: 5000, show: (place) => (place.id ? sellerPage(place) : sellersPage(place)) },
   { name: "payouts", everyMs: 3000, show: (place) => (place.id ? runPage(place) : payoutsPage(place)) },
+  { name: "approvals", everyMs: 3000, show: approvalsPage },
   { name: "chargebacks", everyMs: 5000, show: chargebacksPage },
   { name: "ledger", everyMs: 3000, show: ledgerPage },
   { name: "reconciliation", everyMs: 5000, show: reconciliationPage },
@@ -54,7 +56,7 @@ if (session.sandbox) {
   allPages.push({ name: "sandbox", everyMs: 1000, show: sandboxPage });
 }
 const isSupport = session.scope === "support";
-const pages = allPages.filter(({ name }) => !isSupport || name === "checkouts");
+const pages = allPages.filter(({ name }) => !isSupport || ["checkouts", "approvals"].includes(name));
 
 const menu = h("nav.menu", { "aria-label": "Pages" });
 const trouble = h("div", { role: "alert" });

@@ -7,7 +7,7 @@ import { time, words } from "../format.js";
 import { checkoutLink, empty, filterField, filters, heading, name, pager, quiet, sum, table } from "../parts.js";
 import { partyLink } from "../shares.js";
 
-/** @typedef {Party & {id: string, type: string, timestamp: string, key: string, actor?: string, subject?: string, checkout?: string, currency?: string, amount?: number}} Act */
+/** @typedef {Party & {id: string, type: string, timestamp: string, key: string, actor?: string, approved_by?: string, subject?: string, checkout?: string, currency?: string, amount?: number}} Act */
 
 /** @param {Place} place */
 export async function auditPage({ query }) {
@@ -33,7 +33,10 @@ export async function auditPage({ query }) {
         page.events,
         [
           ["Time (UTC)", (each) => quiet(time(each.timestamp))],
-          ["Key", (each) => name(each.key)],
+          [
+            "Key",
+            (each) => [name(each.key), each.approved_by && h("div.quiet", {}, `approved by ${each.approved_by}`)],
+          ],
           ["Actor", (each) => each.actor && name(each.actor)],
           [
             "What",

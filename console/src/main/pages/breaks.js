@@ -109,7 +109,7 @@ const trace = ({ surplus, resolution = "", seller, key, resolved_at, note }) =>
 
 /** @param {Break} each */
 const action = (each) =>
-  each.status === "open" && may("finance") ? button("Resolve", () => resolve(each)) : badge(each.status);
+  each.status === "open" && may("adjustments") ? button("Resolve", () => resolve(each)) : badge(each.status);
 
 /** @param {Break[]} breaks */
 export const breakTable = (breaks) =>

@@ -114,7 +114,7 @@ async function whySettled(chargeback) {
 /** @param {LateFact} fact */
 async function withCost(fact) {
   const settled = fact.type === "chargeback" && (await whySettled(fact).catch(() => "Unknown"));
-  return { ...fact, cost: settled === "" ? may("finance") && button("Take over", () => allocate(fact)) : settled };
+  return { ...fact, cost: settled === "" ? may("adjustments") && button("Take over", () => allocate(fact)) : settled };
 }
 
 /** @type {(chargeback: LateFact, stated: ReturnType<typeof sharesIn>) => Effect} */

@@ -70,7 +70,7 @@ export async function payoutsPage({ query }) {
       "Payouts",
       "Runs that pay all sellers at once.",
       holdButton(),
-      may("finance") && button("Start a run", startRun, "primary"),
+      may("payouts") && button("Start a run", startRun, "primary"),
     ),
     h(
       "div",

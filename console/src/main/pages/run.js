@@ -96,7 +96,7 @@ export async function runPage({ id, query }) {
     heading(
       [id, badge(run.status)],
       `Pays ${currency} balances above ${money(run.minimum, currency)}. Started ${time(run.created_at)}${ended} UTC.`,
-      may("finance") && run.status === "running" && button("Cancel the run", () => cancel(run), "danger"),
+      may("payouts") && run.status === "running" && button("Cancel the run", () => cancel(run), "danger"),
     ),
     h(
       "div",

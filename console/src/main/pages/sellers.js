@@ -136,7 +136,7 @@ export async function sellerPage(place) {
       id,
       "Seller",
       holdButton(id),
-      may("finance") && button(`Pay out ${currency}`, () => payOut(id, currency, chosen.payable), "primary"),
+      may("payouts") && button(`Pay out ${currency}`, () => payOut(id, currency, chosen.payable), "primary"),
     ),
     held,
     h(

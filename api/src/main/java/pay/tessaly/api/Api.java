@@ -83,6 +83,9 @@ public final class Api {
                 throw Problem.unavailable(
                         "this node can't reach the directory, which may have revoked this key; TPAY_ADMIN_KEY works here");
             }
+            if (route.evadesAllowance() && exchange.key().limits().hasAllowance()) {
+                throw new Problem(403, "forbidden", "a key with a daily_amount can't make this call");
+            }
             if (route.isUnbounded()) {
                 exchange.key().limits().requireNone("make this call, which can let any amount be paid");
             }

@@ -42,6 +42,16 @@ public record ApiKey(String name, Scope scope, String sha256, long createdAtMs, 
         return "revoked-key/" + name;
     }
 
+    /** Whether it can never work again. */
+    public boolean isRetired(long nowMs) {
+        return state == State.REVOKED || nowMs >= limits.expiresAtMs();
+    }
+
+    /** The changes that leave only its name in the settings. */
+    public Map<String, String> forgetting() {
+        return Map.of(setting(), "", suspension(name), "", revocation(name), "yes");
+    }
+
     public static String suspension(String name) {
         return "suspended-key/" + name;
     }

@@ -13,10 +13,12 @@ final class AuditedRequest {
     /** The log is kept for ever and sent to webhooks. So it leaves out any field that isn't known to hold no secret, as a URL may. */
     private static final Set<String> KEPT = Set.of(
             "amount",
+            "approval_above",
             "bytes",
             "count",
             "credit",
             "currency",
+            "daily_amount",
             "debit",
             "direction",
             "disputed",

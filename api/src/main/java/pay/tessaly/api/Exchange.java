@@ -39,6 +39,7 @@ import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Responder;
 import pay.tessaly.http.Response;
+import pay.tessaly.money.saga.Requester;
 import pay.tessaly.money.saga.Verdict;
 
 /** One request on its way to an answer. It stays on the reactor that it came in on. */
@@ -65,6 +66,7 @@ public final class Exchange {
 
     private RequestLog.@Nullable Counted route;
     private @Nullable ApiKey key;
+    private @Nullable Requester approved;
     private @Nullable QueueShare newWork;
     private ReadBudget.@Nullable Reservation reservation;
     private Request request;
@@ -136,6 +138,25 @@ public final class Exchange {
         if (span == null && !isRepeat) {
             span = log.tracer().startRequest(caller);
         }
+    }
+
+    /** An approved request, to be made in its requester's name and with none of their limits. */
+    Exchange onBehalfOf(Requester requester, Request saved, Consumer<Response> then) {
+        var other = new Exchange(
+                reactor, saved, answer -> run(() -> then.accept(answer)), log, admission, survey, reach, budget);
+        other.key = new ApiKey(requester.key(), key().scope(), "", 0, ApiKey.State.LIVE, KeyLimits.NONE);
+        other.approved = requester;
+        return other;
+    }
+
+    /** Null unless this is made {@link #onBehalfOf} someone. */
+    @Nullable
+    Requester approved() {
+        return approved;
+    }
+
+    Route route() {
+        return requireNonNull(route).route();
     }
 
     /** The caller's key, on a route that needs one. */

@@ -18,6 +18,7 @@ public final class Problem extends RuntimeException {
     private static final int MAX_SHOWN_CHARS = 80;
 
     private Headers headers;
+    private String approval = "";
     private final int status;
     private final String code;
 
@@ -69,6 +70,12 @@ public final class Problem extends RuntimeException {
                 code,
                 why + "; if it is still wanted, send it with the header Tpay-Settings-Version: " + version);
         problem.headers = Headers.of("content-type", TYPE, SeenVersion.HEADER, Long.toString(version));
+        return problem;
+    }
+
+    static Problem ofApproval(String id, String code, String detail) {
+        Problem problem = conflict(code, detail);
+        problem.approval = id;
         return problem;
     }
 
@@ -157,6 +164,8 @@ public final class Problem extends RuntimeException {
             case ALREADY_ALLOCATED -> conflict("already_allocated", "the chargeback was allocated with other amounts");
             case SELLER_NOT_IN_CHECKOUT -> invalid("seller or platform", "has no leg in this checkout");
             case BAD_CURSOR -> invalid("after", "is not a cursor that this cluster gave out");
+            case OTHER_AWAITS_APPROVAL, TOO_MANY_APPROVALS, OWN_REQUEST, ALREADY_DECIDED ->
+                Allowance.problemOf(verdict);
             case TOO_MANY_OPEN -> conflict("too_many_open", "too many of these are open; end some first");
             case NEVER_MADE ->
                 conflict(
@@ -222,9 +231,12 @@ public final class Problem extends RuntimeException {
         return new Response(
                 status,
                 headers,
-                Json.object(json -> json.writeNumberProperty("status", status)
-                        .writeStringProperty("code", code)
-                        .writeStringProperty("detail", getMessage())
-                        .writeBooleanProperty("retriable", retriable)));
+                Json.object(json -> Json.optional(
+                        json.writeNumberProperty("status", status)
+                                .writeStringProperty("code", code)
+                                .writeStringProperty("detail", getMessage())
+                                .writeBooleanProperty("retriable", retriable),
+                        "approval",
+                        approval)));
     }
 }

@@ -21,6 +21,10 @@ public final class Requesters {
 
     /** It has no actor while a node of an earlier release may have to read it. */
     public static Requester of(Exchange exchange) {
+        Requester approved = exchange.approved();
+        if (approved != null) {
+            return approved;
+        }
         String header = exchange.request().headers().get(ACTOR);
         return Requester.of(
                 exchange.keyName(),
@@ -45,6 +49,7 @@ public final class Requesters {
     public static void write(Requester requester, JsonBuffer json) {
         Json.optional(json, "key", requester.key());
         Json.optional(json, "actor", requester.actor());
+        Json.optional(json, "approved_by", requester.approver());
     }
 
     private static boolean isKept(Exchange exchange) {

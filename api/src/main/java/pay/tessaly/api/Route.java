@@ -63,7 +63,18 @@ public record Route(
                 && !has(Trait.MOVES_NO_MONEY);
     }
 
+    /** Whether it can move the platform's or a seller's money, and doesn't ask for approval. A key with an allowance can't make such a call. */
+    public boolean evadesAllowance() {
+        return access == Access.FINANCE && !has(Trait.CHECKS_ALLOWANCE) && !has(Trait.MOVES_NO_MONEY);
+    }
+
+    public String name() {
+        return method + ' ' + path;
+    }
+
     public enum Trait {
+        /** Its handler goes through the {@link Allowance}. */
+        CHECKS_ALLOWANCE,
         /** Its handler holds what it moves against the {@link KeyLimits}. */
         CHECKS_AMOUNT,
         MOVES_NO_MONEY,

@@ -2,6 +2,7 @@ package pay.tessaly.api;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.json.Json;
 
 /** What a key may do. */
@@ -17,7 +18,28 @@ public enum Scope {
     /** Only {@code /metrics}, since a scraper's key lies in a configuration file. */
     METRICS,
     /** The events, without card tokens, and the journal. For a warehouse. */
-    EXPORT;
+    EXPORT,
+    /** The half of {@link #FINANCE} that sends money out. It can't raise a balance. */
+    PAYOUTS,
+    /** The half of {@link #FINANCE} that corrects the books. It can't send money out. */
+    ADJUSTMENTS;
+
+    /** Whether its keys can have an allowance. An admin could make a key without one, and a shop can fund an order with any coupon. */
+    public boolean takesAllowance() {
+        return this == SUPPORT || isOfFinance();
+    }
+
+    private boolean isOfFinance() {
+        return this == FINANCE || this == PAYOUTS || this == ADJUSTMENTS;
+    }
+
+    public FeatureLevel since() {
+        return switch (this) {
+            case PAYOUTS, ADJUSTMENTS -> FeatureLevel.V0_7;
+            case EXPORT -> FeatureLevel.V0_5;
+            case CHECKOUT, FINANCE, READ_ONLY, ADMIN, SUPPORT, METRICS -> FeatureLevel.V0_2;
+        };
+    }
 
     public String label() {
         return Json.name(this).replace('_', '-');
@@ -35,7 +57,7 @@ public enum Scope {
                 || route.scopes().contains(this)
                 || switch (route.access()) {
                     case OPEN, GATEWAY -> true;
-                    case READ -> this == FINANCE || this == READ_ONLY;
+                    case READ -> isOfFinance() || this == READ_ONLY;
                     case CHECKOUT -> this == CHECKOUT;
                     case FINANCE -> this == FINANCE;
                     case SETUP, ADMIN -> false;

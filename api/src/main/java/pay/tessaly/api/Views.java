@@ -38,7 +38,8 @@ public final class Views {
         GatewayRoster roster = GatewayRoster.of(exchange.placement());
         return switch (exchange.key().scope()) {
             case SUPPORT, METRICS, EXPORT -> (checkout, json) -> checkoutWithoutToken(checkout, roster, json);
-            case READ_ONLY, FINANCE -> (checkout, json) -> checkoutWithToken(checkout, roster, json);
+            case READ_ONLY, FINANCE, PAYOUTS, ADJUSTMENTS ->
+                (checkout, json) -> checkoutWithToken(checkout, roster, json);
             case CHECKOUT, ADMIN -> (checkout, json) -> checkout(checkout, roster, json);
         };
     }

@@ -9,6 +9,7 @@ import pay.tessaly.cli.backup.RecoverCommand;
 import pay.tessaly.cli.backup.RestoreCommand;
 import pay.tessaly.cli.bench.BenchCommand;
 import pay.tessaly.cli.bench.DemoCommand;
+import pay.tessaly.cli.finance.ApprovalsCommand;
 import pay.tessaly.cli.finance.AuditCommand;
 import pay.tessaly.cli.finance.BreaksCommand;
 import pay.tessaly.cli.finance.DestinationCommands;
@@ -63,6 +64,7 @@ final class Commands {
                     LedgerCommands.class,
                     PayoutRunCommands.class,
                     PayoutHoldCommands.class,
+                    ApprovalsCommand.class,
                     DestinationCommands.class,
                     ReconcileCommand.class,
                     BreaksCommand.class,

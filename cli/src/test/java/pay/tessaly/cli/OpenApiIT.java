@@ -1,6 +1,7 @@
 package pay.tessaly.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.networknt.schema.InputFormat;
 import com.networknt.schema.SchemaRegistry;
@@ -32,6 +33,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.api.openapi.OpenApi;
 import pay.tessaly.cli.local.AdminClient;
 import pay.tessaly.cli.local.AdminClient.Answer;
+import pay.tessaly.client.Approval;
+import pay.tessaly.client.Era;
+import pay.tessaly.client.Tessaly;
+import pay.tessaly.client.TessalyException;
+import pay.tessaly.client.Wait;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -95,6 +101,8 @@ class OpenApiIT {
                 reuse 409
                 declined requires_payment_method
                 attempt completed
+                limited 409
+                approval completed by admin
                 refund fee 50
                 payout paid
                 payable 449999999900
@@ -151,6 +159,7 @@ class OpenApiIT {
         FirstAnswers calls = new FirstAnswers(node);
         String found = "";
         SoftAssertions softly = new SoftAssertions();
+        askForApproval();
         String tomorrow = Instant.now().plus(Duration.ofDays(1)).toString();
         for (String line : Files.readAllLines(resource("api-tour.txt"))) {
             if (line.startsWith("await ")) {
@@ -170,6 +179,20 @@ class OpenApiIT {
     void noShardStartsWithoutAPeerThatRuns() throws Exception {
         Answer answer = new FirstAnswers(node).send("POST", "/v1/cluster/nodes/n3/start-without", "");
         assertThat(answer.status()).as(answer.text()).isEqualTo(409);
+    }
+
+    /** The tour has only the admin's key, which needs no approval. */
+    private void askForApproval() throws Exception {
+        String limited = node.send("POST", "/v1/keys", """
+                {"name": "clerk", "scope": "payouts", "daily_amount": {"USD": 1}}""").json().path("key").asString();
+        try (Tessaly clerk = new Tessaly(List.of(URI.create(url)), limited)) {
+            Era era = clerk.era();
+            assertThatThrownBy(() -> clerk.createPayout("approved", "p", era, "USD", 2, Wait.NONE))
+                    .isInstanceOfSatisfying(
+                            TessalyException.Rejected.class,
+                            waiting -> assertThat(waiting.approval()).isNotEmpty());
+            assertThat(clerk.listApprovals()).extracting(Approval::amount).contains(2L);
+        }
     }
 
     private String await(String target, String pointer) throws InterruptedException {

@@ -1,15 +1,19 @@
 import generated.ApiClient;
 import generated.ApiException;
+import generated.api.ApprovalsApi;
 import generated.api.LedgerApi;
 import generated.api.OperationsApi;
 import generated.api.PaymentsApi;
+import generated.model.Approval;
 import generated.model.AttemptRequest;
 import generated.model.Capture;
 import generated.model.Checkout;
+import generated.model.KeyRequest;
 import generated.model.Money;
 import generated.model.Order;
 import generated.model.OrderLeg;
 import generated.model.RefundRequest;
+import generated.model.Scope;
 import java.math.BigDecimal;
 import java.time.OffsetDateTime;
 
@@ -53,6 +57,8 @@ public final class GeneratedClientTour {
         AttemptRequest card = new AttemptRequest().paymentMethod("tok_visa");
         System.out.println("attempt " + payments.createAttempt("gen-3", 2, card, WAIT, null, null).getStatus());
 
+        approve(client, arguments[0], era);
+
         RefundRequest half = new RefundRequest().seller("gen").amount(AMOUNT / 2);
         System.out.println("refund fee " + payments.createRefund("gen-1", "r", half, WAIT, era, null).getFee());
         Money money = new Money().currency("GBP").amount(50L);
@@ -68,5 +74,31 @@ public final class GeneratedClientTour {
             operations.clearLeaderZone(version, "once", null);
             System.out.println("changed after " + dated.getCode());
         }
+    }
+
+    private static void approve(ApiClient admin, String url, String era) throws ApiException {
+        KeyRequest asked = new KeyRequest().name("gen-clerk").scope(Scope.PAYOUTS).putDailyAmountItem("GBP", 1L);
+        String version = "0";
+        try {
+            new OperationsApi(admin).createKey(version, asked, null, null);
+        } catch (ApiException dated) {
+            version = dated.getResponseHeaders().firstValue("Tpay-Settings-Version").orElseThrow();
+        }
+        String key = new OperationsApi(admin).createKey(version, asked, null, null).getKey();
+        ApiClient clerk = new ApiClient();
+        clerk.updateBaseUri(url);
+        clerk.setRequestInterceptor(request -> request.header("Authorization", "Bearer " + key));
+        try {
+            new PaymentsApi(clerk).createPayout("other", "p", new Money().currency("GBP").amount(5L), WAIT, era, null);
+        } catch (ApiException waiting) {
+            System.out.println("limited " + waiting.getCode());
+        }
+        ApprovalsApi approvals = new ApprovalsApi(admin);
+        Approval waiting = approvals.listApprovals().getApprovals().stream()
+                .filter(each -> each.getKey().equals("gen-clerk"))
+                .findFirst()
+                .orElseThrow();
+        Approval done = approvals.approve(waiting.getId(), null);
+        System.out.println("approval " + done.getStatus() + " by " + done.getDecidedBy());
     }
 }

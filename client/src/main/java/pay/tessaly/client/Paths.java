@@ -33,6 +33,10 @@ public final class Paths {
         return path("/v1/sellers/{}/payouts/{}", seller, id);
     }
 
+    public static String approval(String id) {
+        return path("/v1/approvals/{}", id);
+    }
+
     public static String account(String name, String currency) {
         return path("/v1/accounts/{}?currency={}", name, currency);
     }

@@ -27,6 +27,8 @@ public record Reply(int status, String text, HttpHeaders headers) {
             "not_deferred",
             "already_paid",
             "break_changed",
+            "awaiting_approval",
+            "not_approved",
             "key_revoked");
 
     /** A missing node if the body isn't JSON. */

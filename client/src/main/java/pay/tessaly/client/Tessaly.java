@@ -192,6 +192,40 @@ public final class Tessaly implements AutoCloseable {
         return call("GET", Paths.payout(seller, id), "", "", wait, Payout.class);
     }
 
+    /** Those that await approval or are being made, oldest first. */
+    public List<Approval> listApprovals() throws TessalyException, InterruptedException {
+        return connection
+                .send("GET", "/v1/approvals", "")
+                .json()
+                .path("approvals")
+                .valueStream()
+                .map(each -> JSON.treeToValue(each, Approval.class))
+                .toList();
+    }
+
+    public Approval getApproval(String id) throws TessalyException, InterruptedException {
+        return approval("GET", id, "");
+    }
+
+    /** Makes another key's request. The status is {@code COMPLETED}, or {@code FAILED} if the request was refused. */
+    public Approval approve(String id) throws TessalyException, InterruptedException {
+        return approval("POST", id, "/approve");
+    }
+
+    public Approval reject(String id) throws TessalyException, InterruptedException {
+        return approval("POST", id, "/reject");
+    }
+
+    /** Asks again for one that was rejected, failed or expired. */
+    public Approval reopen(String id) throws TessalyException, InterruptedException {
+        return approval("POST", id, "/reopen");
+    }
+
+    private Approval approval(String method, String id, String action) throws TessalyException, InterruptedException {
+        return JSON.readValue(
+                connection.send(method, Paths.approval(id) + action, "").text(), Approval.class);
+    }
+
     /** @param account such as {@code seller:s-17:payable} or {@code platform:fees} */
     public Balance getBalance(String account, String currency) throws TessalyException, InterruptedException {
         return JSON.readValue(

@@ -8,19 +8,26 @@ public abstract sealed class TessalyException extends Exception {
         super(message, cause);
     }
 
-    /** The request is wrong or conflicts, and saved nothing. Sending it again won't help. */
+    /** The request is wrong, conflicts or needs {@link #approval}, and did nothing. Sending it again won't help. */
     public static final class Rejected extends TessalyException {
         private final int status;
         private final String code;
+        private final String approval;
 
         Rejected(Reply reply) {
             super(reply.detail(), null);
             status = reply.status();
             code = reply.code();
+            approval = reply.json().path("approval").asString("");
         }
 
         public int status() {
             return status;
+        }
+
+        /** With the code {@code awaiting_approval}, the id under which the request waits. It is made once that is approved. Usually empty. */
+        public String approval() {
+            return approval;
         }
 
         /** Such as {@code id_reused} or {@code not_found}. */

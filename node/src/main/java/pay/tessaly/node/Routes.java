@@ -3,6 +3,7 @@ package pay.tessaly.node;
 import java.util.ArrayList;
 import java.util.List;
 import pay.tessaly.api.Route;
+import pay.tessaly.api.access.ApprovalRoutes;
 import pay.tessaly.api.access.CallbackSecrets;
 import pay.tessaly.api.access.KeyRoutes;
 import pay.tessaly.api.backup.BackupRoutes;
@@ -100,6 +101,7 @@ final class Routes {
         routes.addAll(AllocationRoutes.ALL);
         routes.addAll(ShareRoutes.ALL);
         routes.addAll(new WebhookRoutes(config.seal()).routes());
+        routes.addAll(ApprovalRoutes.of(routes));
         routes.add(OpenApi.route(routes));
         return routes.stream().map(OpenApi::strict).toList();
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import pay.tessaly.api.events.EventViews;
+import pay.tessaly.backoffice.audit.ApprovalDuty;
 import pay.tessaly.backoffice.audit.AuditDuty;
 import pay.tessaly.backoffice.events.DeliveryPositions;
 import pay.tessaly.backoffice.events.EventsDuty;
@@ -30,6 +31,7 @@ import pay.tessaly.engine.part.Stint;
 import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.engine.split.SplitDuty;
+import pay.tessaly.money.approval.Approvals;
 import pay.tessaly.money.checkout.LaterSearches;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.ledger.Ledger;
@@ -82,6 +84,7 @@ record ShardDuties(
                 new RunDriver(site.reactor(), leader, site.shard().id(), ledger.finance(), feeds, gate),
                 new Verifier(site.reactor(), leader, site.shard().id(), verifying));
         return ofBothKinds(new LedgerLeader(site, stint, ledger, backOffice), stint)
+                .with(PartTag.APPROVALS, new ApprovalDuty(site.reactor().loop(), stint, state.part(Approvals.class)))
                 .with(
                         PartTag.RELEASES,
                         new ReleaseCourier(

@@ -12,6 +12,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.engine.split.SplitState;
+import pay.tessaly.money.approval.Approvals;
 import pay.tessaly.money.checkout.LaterSearches;
 import pay.tessaly.money.checkout.OldRecords;
 import pay.tessaly.money.checkout.Orchestrator;
@@ -66,6 +67,7 @@ public final class ShardStates {
         List<Part> parts = List.of(
                 ledger.sagas(),
                 ledger.sagas().pending().untold(),
+                new Approvals(history),
                 new ReconciliationPart(ledger.reconciliation()),
                 new DeliveryPositions(),
                 new AuditLog(history));

@@ -3,6 +3,7 @@ package pay.tessaly.api.access;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.SecureRandom;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -36,8 +37,12 @@ public final class KeyRoutes {
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final int KEY_BYTES = 32;
 
-    /** Revoked ones count, since every node holds them all. */
+    private static final String DAILY = "daily_amount";
+    private static final String THRESHOLD = "approval_above";
+
+    // Every node holds all keys, and the names of those that were dropped from the list.
     private static final int MAX_KEYS = 2000;
+    private static final int MAX_RETIRED_NAMES = 20_000;
 
     public static final List<Route> ALL = List.of(
             new Route("POST", "/v1/keys", Route.Access.ADMIN, KeyRoutes::create),
@@ -49,23 +54,28 @@ public final class KeyRoutes {
 
     private static void create(Exchange exchange) {
         exchange.key().limits().requireNone("make other keys");
-        Fields body = exchange.body(Set.of("name", "scope", "expires_at", "max_amount"));
+        Fields body = exchange.body(Set.of("name", "scope", "expires_at", "max_amount", DAILY, THRESHOLD));
         String name = body.id("name");
 
         Scope scope = Scope.of(body.text("scope"));
         if (scope == null) {
-            throw body.invalid("scope", "must be checkout, support, finance, read-only, export, metrics or admin");
+            throw body.invalid(
+                    "scope",
+                    "must be checkout, support, finance, payouts, adjustments, read-only, export, metrics or admin");
         }
-        if (scope == Scope.EXPORT) {
-            exchange.requireLevel(FeatureLevel.V0_5);
-        }
+        exchange.requireLevel(scope.since());
 
         byte[] random = new byte[KEY_BYTES];
         RANDOM.nextBytes(random);
         String secret = "tpk_" + HexFormat.of().formatHex(random);
         String hash = HexFormat.of().formatHex(Sha256.newDigest().digest(secret.getBytes(UTF_8)));
         ApiKey key = new ApiKey(
-                name, scope, hash, exchange.reactor().loop().wallMs(), ApiKey.State.LIVE, limits(exchange, body));
+                name,
+                scope,
+                hash,
+                exchange.reactor().loop().wallMs(),
+                ApiKey.State.LIVE,
+                limits(exchange, body, scope));
         new DirectoryWrites(exchange, name).revise(ApiKey.prefixOf(name), placement -> add(key, placement), () -> {
             // Another copy of this request may have made the key, with a secret that only its answer had.
             if (!exchange.placement().settings().containsKey(key.setting())) {
@@ -76,38 +86,68 @@ public final class KeyRoutes {
         });
     }
 
-    private static KeyLimits limits(Exchange exchange, Fields body) {
+    private static KeyLimits limits(Exchange exchange, Fields body, Scope scope) {
         long expiresAtMs =
                 body.has("expires_at") ? Times.startMs("expires_at", body.text("expires_at")) : KeyLimits.NEVER;
         if (expiresAtMs <= exchange.reactor().loop().wallMs()) {
             throw body.invalid("expires_at", "must be in the future");
         }
-        SortedMap<String, Long> maxAmounts = new TreeMap<>();
-        if (body.has("max_amount")) {
-            Set<String> codes = body.namesIn("max_amount");
-            Fields amounts = body.object("max_amount", codes);
-            codes.forEach(code -> maxAmounts.put(
-                    Valid.currency("a name in max_amount", code), amounts.whole(code, 0, Long.MAX_VALUE)));
-            if (maxAmounts.isEmpty() || maxAmounts.size() < codes.size()) {
-                throw body.invalid("max_amount", "must name one or more currencies, each once");
-            }
+        var limits =
+                new KeyLimits(expiresAtMs, amounts(body, "max_amount"), amounts(body, DAILY), amounts(body, THRESHOLD));
+        if (!limits.dailyAmounts().keySet().containsAll(limits.thresholds().keySet())) {
+            throw body.invalid(
+                    DAILY, "must have each currency of " + THRESHOLD + ", or many small requests could move any sum");
         }
-        var limits = new KeyLimits(expiresAtMs, maxAmounts);
+        if (limits.hasAllowance() && !scope.takesAllowance()) {
+            throw body.invalid(DAILY, "is only for the scopes support, finance, payouts and adjustments");
+        }
         if (!limits.equals(KeyLimits.NONE)) {
-            exchange.requireLevel(FeatureLevel.V0_5);
+            exchange.requireLevel(limits.hasAllowance() ? FeatureLevel.V0_7 : FeatureLevel.V0_5);
         }
         return limits;
     }
 
+    private static SortedMap<String, Long> amounts(Fields body, String field) {
+        SortedMap<String, Long> byCurrency = new TreeMap<>();
+        if (body.has(field)) {
+            Set<String> codes = body.namesIn(field);
+            Fields amounts = body.object(field, codes);
+            codes.forEach(code ->
+                    byCurrency.put(Valid.currency("a name in " + field, code), amounts.whole(code, 0, Long.MAX_VALUE)));
+            if (byCurrency.isEmpty() || byCurrency.size() < codes.size()) {
+                throw body.invalid(field, "must name one or more currencies, each once");
+            }
+        }
+        return byCurrency;
+    }
+
+    /** In a full list, the oldest retired key makes room. An earlier release would let its name be used again. */
     private static Map<String, String> add(ApiKey key, Placement placement) {
         if (key.name().equals(ApiKey.ROOT.name())
+                || isRevoked(key.name(), placement)
                 || !placement.settingsUnder(ApiKey.prefixOf(key.name())).isEmpty()) {
             throw nameTaken();
         }
-        if (ApiKey.all(placement.settings()).size() >= MAX_KEYS) {
-            throw new Problem(409, "too_many_keys", "a cluster holds at most " + MAX_KEYS + " keys");
+        Map<String, String> changes = new TreeMap<>(Map.of(key.setting(), key.value()));
+        List<ApiKey> all = ApiKey.all(placement.settings());
+        if (all.size() >= MAX_KEYS) {
+            if (placement.settingsUnder(ApiKey.revocation("")).size() >= MAX_RETIRED_NAMES) {
+                throw Problem.conflict(
+                        "too_many_keys", "a cluster remembers at most " + MAX_RETIRED_NAMES + " retired keys");
+            }
+            changes.putAll(all.stream()
+                    .filter(each -> each.isRetired(key.createdAtMs())
+                            && placement.featureLevel().atLeast(FeatureLevel.V0_7))
+                    .min(Comparator.comparingLong(ApiKey::createdAtMs))
+                    .orElseThrow(() ->
+                            Problem.conflict("too_many_keys", "a cluster has at most " + MAX_KEYS + " keys that work"))
+                    .forgetting());
         }
-        return Map.of(key.setting(), key.value());
+        return changes;
+    }
+
+    private static boolean isRevoked(String name, Placement placement) {
+        return placement.settings().containsKey(ApiKey.revocation(name));
     }
 
     private static Problem nameTaken() {
@@ -134,7 +174,7 @@ public final class KeyRoutes {
         Function<Placement, Map<String, String>> revocation = placement ->
                 placement.settingsUnder(prefix).isEmpty() ? Map.of() : Map.of(ApiKey.revocation(name), "yes");
         new DirectoryWrites(exchange).revise(prefix, revocation, () -> {
-            if (find(exchange, name).state() != ApiKey.State.REVOKED) {
+            if (!isRevoked(name, exchange.placement())) {
                 throw Problem.notFound("no key had this name when the call was first made");
             }
             LOG.info("the key {} revoked the key {}", exchange.keyName(), name);
@@ -145,9 +185,10 @@ public final class KeyRoutes {
 
     private static void reinstate(Exchange exchange) {
         String name = exchange.id(3, "name");
-        if (find(exchange, name).state() == ApiKey.State.REVOKED) {
+        if (isRevoked(name, exchange.placement())) {
             throw new Problem(409, "key_revoked", "a revocation is final; make a new key");
         }
+        var _ = find(exchange, name);
         exchange.configure(ApiKey.suspension(name), "", () -> {
             LOG.info("the key {} reinstated the key {}", exchange.keyName(), name);
             ApiKey key = find(exchange, name);
@@ -175,9 +216,15 @@ public final class KeyRoutes {
         KeyLimits limits = key.limits();
         Json.optional(
                 json, "expires_at", limits.expiresAtMs() == KeyLimits.NEVER ? "" : Json.time(limits.expiresAtMs()));
-        if (limits.hasMaxAmounts()) {
-            json.writeObjectPropertyStart("max_amount");
-            limits.maxAmounts().forEach(json::writeNumberProperty);
+        show("max_amount", limits.maxAmounts(), json);
+        show(DAILY, limits.dailyAmounts(), json);
+        show(THRESHOLD, limits.thresholds(), json);
+    }
+
+    private static void show(String field, Map<String, Long> amounts, JsonBuffer json) {
+        if (!amounts.isEmpty()) {
+            json.writeObjectPropertyStart(field);
+            amounts.forEach(json::writeNumberProperty);
             json.writeEndObject();
         }
     }

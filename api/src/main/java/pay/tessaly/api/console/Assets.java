@@ -35,7 +35,7 @@ final class Assets {
             preview.js cancels.js
             pages/overview.js pages/checkouts.js pages/checkout.js pages/timeline.js pages/sellers.js pages/payouts.js
             pages/ledger.js pages/reconciliation.js pages/cluster.js pages/sandbox.js pages/pending.js
-            pages/summary.js pages/audit.js pages/gateways.js
+            pages/summary.js pages/approvals.js pages/audit.js pages/gateways.js
             pages/refunds.js pages/search.js pages/run.js pages/breaks.js pages/statement.js pages/chargebacks.js
             """.strip().split("\\s+")).toList();
 

@@ -8,6 +8,7 @@ import pay.tessaly.api.FundingJson;
 import pay.tessaly.api.LegView;
 import pay.tessaly.api.Scope;
 import pay.tessaly.api.Views;
+import pay.tessaly.api.access.ApprovalRoutes;
 import pay.tessaly.api.finance.AuditFeed;
 import pay.tessaly.api.finance.HoldRoutes;
 import pay.tessaly.api.finance.PendingRoutes;
@@ -23,6 +24,7 @@ import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.approval.Approval;
 import pay.tessaly.money.checkout.Challenges;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.EndedLeg;
@@ -164,6 +166,14 @@ public final class EventViews {
                         Funds.nameOf(funds.checkout(), funds.seller()),
                         funds.releasedAtMs(),
                         json -> PendingRoutes.view(funds, json));
+            }
+            case Stored.APPROVAL -> {
+                Approval approval = Approval.read(in);
+                yield new Event.View(
+                        EventTypes.of(approval.status()),
+                        key + ' ' + approval.createdAtMs(),
+                        approval.changedAtMs(),
+                        json -> ApprovalRoutes.show(approval, json));
             }
             case Stored.ACT -> {
                 long atMs = TimeSeries.timeIn(in);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Set;
+import pay.tessaly.api.Allowance;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
@@ -11,6 +12,7 @@ import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Route.Trait;
+import pay.tessaly.api.Scope;
 import pay.tessaly.api.Views;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
@@ -28,7 +30,6 @@ import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.Origin;
-import pay.tessaly.money.saga.Requester;
 import pay.tessaly.money.saga.Verdict;
 
 /** Corrections by hand. Each is a new entry, and the answer is that entry. */
@@ -38,7 +39,8 @@ public final class AdjustmentRoutes {
     public static final List<Route> ALL = List.of(
             new Route("PUT", ADJUSTMENT, Access.FINANCE, AdjustmentRoutes::post)
                     .judging("seller", "id", "debit", "credit", "reason")
-                    .that(Trait.CHECKS_AMOUNT),
+                    .alsoFor(Scope.ADJUSTMENTS)
+                    .that(Trait.CHECKS_AMOUNT, Trait.CHECKS_ALLOWANCE),
             new Route("GET", ADJUSTMENT, Access.READ, AdjustmentRoutes::read));
 
     private AdjustmentRoutes() {}
@@ -57,7 +59,7 @@ public final class AdjustmentRoutes {
         }
         Split amount = Split.whole(body.amount("amount"));
         Entry entry = new Entry(EntryKind.ADJUSTMENT, seller, body.currency("currency"), amount, "", id, "", adjustment)
-                .from(Origin.by(Requester.of("", Requesters.of(exchange).actor())));
+                .from(Origin.by(Requesters.of(exchange).withKey("")));
         exchange.key().limits().require(entry.currency(), amount.amount());
         Shard shard = Ledgers.of(exchange, seller);
         Ledgers.checkTexts(
@@ -69,17 +71,27 @@ public final class AdjustmentRoutes {
                 adjustment.reason(),
                 saved -> requireNonNull(PlacedEntry.read(saved).posted().entry().adjustment())
                         .reason(),
-                () -> {
-                    // Only finance knows what the lost cluster adjusted, so until the resume its word counts.
-                    // Release 0.4 kept no count of the tax that adjustments take.
-                    if (adjustment.debit() == Account.TAX
-                            && exchange.placement().featureLevel().atLeast(FeatureLevel.V0_5)
-                            && RecoveryStage.of(exchange.placement()).hasResumed()) {
-                        postIfKnown(exchange, entry, () -> claimTax(exchange, entry));
-                    } else {
-                        post(exchange, entry);
-                    }
-                });
+                () -> new Allowance(exchange)
+                        .checkIfNew(
+                                shard,
+                                new Query.OfFinance(Subject.ADJUSTMENT.of(seller, id)),
+                                entry.currency(),
+                                amount.amount(),
+                                () -> {
+                                    // Only finance knows what the lost cluster adjusted, so until the resume its word
+                                    // counts.
+                                    // Release 0.4 kept no count of the tax that adjustments take.
+                                    if (adjustment.debit() == Account.TAX
+                                            && exchange.placement()
+                                                    .featureLevel()
+                                                    .atLeast(FeatureLevel.V0_5)
+                                            && RecoveryStage.of(exchange.placement())
+                                                    .hasResumed()) {
+                                        postIfKnown(exchange, entry, () -> claimTax(exchange, entry));
+                                    } else {
+                                        post(exchange, entry);
+                                    }
+                                }));
     }
 
     private static void post(Exchange exchange, Entry entry) {

@@ -2,11 +2,13 @@ package pay.tessaly.api.finance;
 
 import java.util.List;
 import java.util.Set;
+import pay.tessaly.api.Allowance;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
+import pay.tessaly.api.Scope;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.json.Json;
@@ -14,12 +16,15 @@ import pay.tessaly.money.ledger.Destination;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.statement.LedgerQuery;
 
-/** Where a seller's payouts go. It redirects all their money, so a key with a limit on its amounts can't set it. */
+/** Where a seller's payouts go. It redirects all their money, so a key with a limit on its amounts can't set it, and one with an
+ * allowance needs approval to replace it. */
 public final class DestinationRoutes {
     private static final String PATH = "/v1/sellers/{seller}/destination";
 
     public static final List<Route> ALL = List.of(
-            new Route("PUT", PATH, Access.FINANCE, DestinationRoutes::set),
+            new Route("PUT", PATH, Access.FINANCE, DestinationRoutes::set)
+                    .alsoFor(Scope.PAYOUTS)
+                    .that(Route.Trait.CHECKS_ALLOWANCE),
             new Route("GET", PATH, Access.READ, DestinationRoutes::read));
 
     private DestinationRoutes() {}
@@ -30,10 +35,15 @@ public final class DestinationRoutes {
         Fields body = exchange.body(Set.of("account", "if_version"));
         var set = new LedgerCommand.SetDestination(
                 seller, body.id("account"), body.whole("if_version", 0, Integer.MAX_VALUE, 0), exchange.keyName());
-        exchange.write(
+        Runnable save = () -> exchange.write(
                 Ledgers.of(exchange, seller),
                 Requesters.signWithRequest(exchange, set),
                 answer -> show(exchange, seller, answer));
+        if (set.ifVersion() == 0) {
+            save.run();
+        } else {
+            new Allowance(exchange).requireApproval(save);
+        }
     }
 
     private static void read(Exchange exchange) {

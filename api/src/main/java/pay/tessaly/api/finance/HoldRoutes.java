@@ -3,12 +3,14 @@ package pay.tessaly.api.finance;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
+import pay.tessaly.api.Allowance;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Route.Trait;
+import pay.tessaly.api.Scope;
 import pay.tessaly.api.SeenVersion;
 import pay.tessaly.api.backup.RestoreHolds;
 import pay.tessaly.cluster.placement.Shard;
@@ -32,9 +34,13 @@ public record HoldRoutes(boolean forAll) {
         String holds = forAll ? "/v1/payout-holds" : "/v1/sellers/{seller}/payout-holds";
         return Stream.of(
                 new Route("PUT", holds + "/{id}", Access.FINANCE, this::place)
+                        .alsoFor(Scope.PAYOUTS, Scope.ADJUSTMENTS)
                         .judging("seller", "id", "reason")
                         .that(Trait.MOVES_NO_MONEY),
-                new Route("DELETE", holds + "/{id}", Access.FINANCE, this::release).judging("seller", "id"),
+                new Route("DELETE", holds + "/{id}", Access.FINANCE, this::release)
+                        .judging("seller", "id")
+                        .alsoFor(Scope.PAYOUTS)
+                        .that(Trait.CHECKS_ALLOWANCE),
                 new Route("GET", holds + "/{id}", Access.READ, this::read),
                 new Route("GET", holds, Access.READ, this::list));
     }
@@ -69,7 +75,24 @@ public record HoldRoutes(boolean forAll) {
                 find,
                 List.of(release.seller(), release.id()),
                 () -> RestoreHolds.requireBooked(
-                        exchange, release.seller(), release.id(), () -> write(exchange, release)));
+                        exchange,
+                        release.seller(),
+                        release.id(),
+                        () -> onceAllowed(exchange, find, () -> write(exchange, release))));
+    }
+
+    private void onceAllowed(Exchange exchange, FinanceQuery find, Runnable then) {
+        if (!exchange.key().limits().hasAllowance()) {
+            then.run();
+            return;
+        }
+        Ledgers.ask(exchange, shard(exchange), find, hold -> {
+            if (Hold.read(hold).released()) {
+                then.run();
+            } else {
+                new Allowance(exchange).requireApproval(then);
+            }
+        });
     }
 
     private void write(Exchange exchange, FinanceCommand command) {

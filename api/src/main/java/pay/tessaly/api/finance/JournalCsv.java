@@ -4,6 +4,8 @@ import static pay.tessaly.api.finance.Csv.text;
 
 import pay.tessaly.api.GatewayJson;
 import pay.tessaly.api.Views;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.journal.Adjustment;
@@ -14,10 +16,19 @@ import pay.tessaly.money.saga.Requester;
 
 /** Entries as CSV, with a row for each posting. */
 final class JournalCsv {
-    static final String COLUMNS =
-            "posted_at,entry,kind,seller,checkout,reference,gateway_operation,currency,account,debit,credit,reason,key,actor,gateway\r\n";
+    private static final String COLUMNS =
+            "posted_at,entry,kind,seller,checkout,reference,gateway_operation,currency,account,debit,credit,reason,key,actor,gateway";
 
     private JournalCsv() {}
+
+    /** While a node of an earlier release may serve other pages of the same file, it has no column for the approver. */
+    static String columns(Placement placement) {
+        return COLUMNS + (namesApprover(placement) ? ",approved_by" : "") + "\r\n";
+    }
+
+    private static boolean namesApprover(Placement placement) {
+        return placement.featureLevel().atLeast(FeatureLevel.V0_7);
+    }
 
     static void append(
             int ledgerShard,
@@ -25,6 +36,7 @@ final class JournalCsv {
             PostedEntry posted,
             boolean majorUnits,
             GatewayRoster roster,
+            Placement placement,
             StringBuilder csv) {
         Entry entry = posted.entry();
         String shared = String.join(
@@ -40,11 +52,12 @@ final class JournalCsv {
         Adjustment adjustment = entry.adjustment();
         Requester asker = entry.origin().requester();
         String note = String.join(
-                ",",
-                text(adjustment == null ? "" : adjustment.reason()),
-                text(adjustment == null ? asker.key() : adjustment.keyName()),
-                text(asker.actor()),
-                text(GatewayJson.nameOf(entry, roster)));
+                        ",",
+                        text(adjustment == null ? "" : adjustment.reason()),
+                        text(adjustment == null ? asker.key() : adjustment.keyName()),
+                        text(asker.actor()),
+                        text(GatewayJson.nameOf(entry, roster)))
+                + (namesApprover(placement) ? "," + text(asker.approver()) : "");
         int decimals = Csv.decimals(entry.currency(), majorUnits);
         for (Entry.Posting posting : entry.postings()) {
             csv.append(String.join(

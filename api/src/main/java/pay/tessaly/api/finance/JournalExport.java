@@ -10,6 +10,7 @@ import pay.tessaly.api.Times;
 import pay.tessaly.api.Views;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
@@ -70,20 +71,22 @@ public final class JournalExport {
                 closed -> pager.read(page -> {
                     String next = page.next().text(exchange.placement());
                     String after = target.parameter("after");
-                    GatewayRoster roster = GatewayRoster.of(exchange.placement());
+                    Placement placement = exchange.placement();
+                    GatewayRoster roster = GatewayRoster.of(placement);
                     exchange.respondInBulk(() -> csv
-                            ? asCsv(page, after == null || after.isEmpty(), major, next, roster)
+                            ? asCsv(page, after == null || after.isEmpty(), major, next, placement)
                             : asJson(page, closed, next, roster));
                 }));
     }
 
     /** The pages, one after another, make one file: only the first has the column names. */
     private static Response asCsv(
-            FeedPager.Page<Found> page, boolean isFirst, boolean majorUnits, String next, GatewayRoster roster) {
-        StringBuilder rows = new StringBuilder(isFirst ? JournalCsv.COLUMNS : "");
+            FeedPager.Page<Found> page, boolean isFirst, boolean majorUnits, String next, Placement placement) {
+        GatewayRoster roster = GatewayRoster.of(placement);
+        StringBuilder rows = new StringBuilder(isFirst ? JournalCsv.columns(placement) : "");
         page.items()
                 .forEach(each -> JournalCsv.append(
-                        each.ledgerShard, each.row.position(), each.row.posted(), majorUnits, roster, rows));
+                        each.ledgerShard, each.row.position(), each.row.posted(), majorUnits, roster, placement, rows));
         return Csv.page(rows, page.more() ? next : "");
     }
 

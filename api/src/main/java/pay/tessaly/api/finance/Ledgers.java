@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import pay.tessaly.api.Allowance;
 import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Exchange;
@@ -19,7 +20,6 @@ import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
-import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.finance.FinanceQuery.Subject;
@@ -67,7 +67,7 @@ final class Ledgers {
 
     /** The shard that keeps what belongs to no one seller. */
     static Shard home(Exchange exchange) {
-        return exchange.placement().shards(ShardKinds.LEDGER).get(Finance.HOME);
+        return Allowance.home(exchange);
     }
 
     static String reason(Fields body) {

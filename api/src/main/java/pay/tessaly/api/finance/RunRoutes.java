@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import pay.tessaly.api.Allowance;
 import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
@@ -13,6 +14,7 @@ import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Route.Trait;
 import pay.tessaly.api.RulesForNew;
+import pay.tessaly.api.Scope;
 import pay.tessaly.api.Times;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.engine.gateway.GatewayRoster;
@@ -22,6 +24,7 @@ import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.FinanceCommand;
+import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.finance.FinanceQuery.Subject;
 import pay.tessaly.money.finance.Progress;
 import pay.tessaly.money.finance.Run;
@@ -38,15 +41,23 @@ public final class RunRoutes {
     private static final long MAX_EVERY_S = 366 * 86_400L;
 
     public static final List<Route> ALL = List.of(
-            new Route("PUT", RUN, Access.FINANCE, RunRoutes::start).judging("id", "gateway"),
+            new Route("PUT", RUN, Access.FINANCE, RunRoutes::start)
+                    .judging("id", "gateway")
+                    .alsoFor(Scope.PAYOUTS)
+                    .that(Trait.CHECKS_ALLOWANCE),
             new Route("GET", RUN, Access.READ, RunRoutes::read),
             new Route("POST", RUN + "/cancel", Access.FINANCE, RunRoutes::cancel)
+                    .alsoFor(Scope.PAYOUTS)
                     .judging("id")
                     .that(Trait.MOVES_NO_MONEY),
             new Route("GET", "/v1/payout-runs", Access.READ, RunRoutes::list),
-            new Route("PUT", SCHEDULE, Access.FINANCE, RunRoutes::addSchedule).judging("id", "gateway"),
+            new Route("PUT", SCHEDULE, Access.FINANCE, RunRoutes::addSchedule)
+                    .judging("id", "gateway")
+                    .alsoFor(Scope.PAYOUTS)
+                    .that(Trait.CHECKS_ALLOWANCE),
             new Route("GET", SCHEDULE, Access.READ, RunRoutes::readSchedule),
             new Route("DELETE", SCHEDULE, Access.FINANCE, RunRoutes::stopSchedule)
+                    .alsoFor(Scope.PAYOUTS)
                     .judging("id")
                     .that(Trait.MOVES_NO_MONEY),
             new Route("GET", "/v1/payout-schedules", Access.READ, RunRoutes::listSchedules));
@@ -65,7 +76,16 @@ public final class RunRoutes {
                             requirePayer(exchange, terms);
                         },
                         _ -> true,
-                        () -> write(exchange, new FinanceCommand.StartRun(id, terms)));
+                        () -> onceAllowed(
+                                exchange,
+                                Subject.RUN.of(id),
+                                terms,
+                                () -> write(exchange, new FinanceCommand.StartRun(id, terms))));
+    }
+
+    private static void onceAllowed(Exchange exchange, FinanceQuery find, Terms terms, Runnable then) {
+        new Allowance(exchange)
+                .checkIfNew(Ledgers.home(exchange), new Query.OfFinance(find), terms.currency(), 0, then);
     }
 
     private static void requirePayer(Exchange exchange, Terms terms) {
@@ -189,7 +209,11 @@ public final class RunRoutes {
                             requirePayer(exchange, plan.terms());
                         },
                         _ -> true,
-                        () -> writeSchedule(exchange, new FinanceCommand.AddSchedule(id, plan)));
+                        () -> onceAllowed(
+                                exchange,
+                                Subject.SCHEDULE.of(id),
+                                plan.terms(),
+                                () -> writeSchedule(exchange, new FinanceCommand.AddSchedule(id, plan))));
     }
 
     /** Counted from now, a schedule of the lost cluster's would get other times, and its pending payouts wouldn't be found. */

@@ -3,6 +3,7 @@ package pay.tessaly.api.finance;
 import java.math.BigInteger;
 import java.util.List;
 import java.util.Set;
+import pay.tessaly.api.Allowance;
 import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
@@ -10,6 +11,7 @@ import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Route.Trait;
 import pay.tessaly.api.RulesForNew;
+import pay.tessaly.api.Scope;
 import pay.tessaly.api.Views;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.engine.json.Json;
@@ -27,7 +29,8 @@ public final class TaxRoutes {
     public static final List<Route> ALL = List.of(
             new Route("PUT", "/v1/tax-remittances/{id}", Access.FINANCE, TaxRoutes::remit)
                     .judging("id")
-                    .that(Trait.CHECKS_AMOUNT),
+                    .alsoFor(Scope.ADJUSTMENTS)
+                    .that(Trait.CHECKS_AMOUNT, Trait.CHECKS_ALLOWANCE),
             new Route("GET", "/v1/tax-remittances/{id}", Access.READ, TaxRoutes::read),
             Route.listing("/v1/tax-remittances", Ledgers.MAX_LIMIT, TaxRoutes::list));
 
@@ -41,11 +44,18 @@ public final class TaxRoutes {
         String currency = body.currency("currency");
         long amount = body.amount("amount");
         exchange.key().limits().require(currency, amount);
-        new RulesForNew(exchange, Ledgers.home(exchange), new Query.OfFinance(Subject.REMITTANCE.of(id)))
+        var find = new Query.OfFinance(Subject.REMITTANCE.of(id));
+        new RulesForNew(exchange, Ledgers.home(exchange), find)
                 .check(
                         () -> new CardCheck(exchange).newlyChecked("id", id),
                         _ -> true,
-                        () -> remit(exchange, id, currency, amount));
+                        () -> new Allowance(exchange)
+                                .checkIfNew(
+                                        Ledgers.home(exchange),
+                                        find,
+                                        currency,
+                                        amount,
+                                        () -> remit(exchange, id, currency, amount)));
     }
 
     private static void remit(Exchange exchange, String id, String currency, long amount) {

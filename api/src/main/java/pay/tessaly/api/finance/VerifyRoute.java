@@ -10,6 +10,7 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Trait;
+import pay.tessaly.api.Scope;
 import pay.tessaly.backoffice.verify.Findings;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
@@ -22,6 +23,7 @@ import pay.tessaly.engine.shard.ShardKinds;
 public final class VerifyRoute {
     public static final Route ROUTE = new Route(
                     "PUT", "/v1/verifications/{id}", Route.Access.FINANCE, VerifyRoute::serve)
+            .alsoFor(Scope.PAYOUTS, Scope.ADJUSTMENTS)
             .that(Trait.MOVES_NO_MONEY, Trait.SERVES_IN_STANDBY);
 
     private VerifyRoute() {}

@@ -61,6 +61,7 @@ final class ListedValues {
             case "payout" -> "Payout";
             case "adjustment" -> "Entry";
             case "hold" -> "Hold";
+            case "approval" -> "Approval";
             case "audit" -> "Audited";
             case "run" -> "PayoutRun";
             case "break" -> "Break";

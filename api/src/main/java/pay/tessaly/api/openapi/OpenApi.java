@@ -37,6 +37,7 @@ public final class OpenApi {
             "reconciliation",
             "events",
             "audit",
+            "approvals",
             "gateways",
             "operations",
             "console");

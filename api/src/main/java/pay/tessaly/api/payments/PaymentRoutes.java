@@ -22,6 +22,7 @@ import pay.tessaly.backoffice.payouts.FundsTicket;
 import pay.tessaly.backoffice.payouts.OtherHoldings;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.gateway.GatewayRoster;
+import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.Allocation;
 import pay.tessaly.money.checkout.Checkout;
@@ -38,6 +39,7 @@ import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Verdict;
 
 /** Checkouts, refunds and payouts. */
 public final class PaymentRoutes {
@@ -91,7 +93,7 @@ public final class PaymentRoutes {
                 new Route("PUT", REFUND, Access.CHECKOUT, exchange -> askRefund(exchange, resent))
                         .judging("checkout", "id", Route.WHOLE_BODY)
                         .alsoFor(Scope.SUPPORT)
-                        .that(Trait.CHECKS_AMOUNT),
+                        .that(Trait.CHECKS_AMOUNT, Trait.CHECKS_ALLOWANCE),
                 new Route(
                                 "GET",
                                 REFUND,
@@ -100,7 +102,8 @@ public final class PaymentRoutes {
                         .alsoFor(Scope.CHECKOUT, Scope.SUPPORT),
                 new Route("PUT", PAYOUT, Access.FINANCE, exchange -> payOut(exchange, resent))
                         .judging("seller", "id", "gateway")
-                        .that(Trait.CHECKS_AMOUNT),
+                        .alsoFor(Scope.PAYOUTS)
+                        .that(Trait.CHECKS_AMOUNT, Trait.CHECKS_ALLOWANCE),
                 new Route(
                         "GET", PAYOUT, Access.READ, exchange -> payout(exchange).read()));
     }
@@ -218,7 +221,30 @@ public final class PaymentRoutes {
                 },
                 saved -> Notes.isSaved(asked.note(), saved.note()),
                 () -> CheckoutLimit.check(
-                        exchange, asked.seller(), _ -> asked.amount(), () -> call.write(asked, resent)));
+                        exchange,
+                        asked.seller(),
+                        _ -> asked.amount(),
+                        () -> checkGoodwill(exchange, call, asked, () -> call.write(asked, resent))));
+    }
+
+    /** Only the platform's share counts, since the rest of a refund gives back what the seller or the platform took. */
+    private static void checkGoodwill(
+            Exchange exchange, SagaCall<Refund> call, CheckoutCommand.AskRefund asked, Runnable then) {
+        long goodwill = asked.allocation().platformShare();
+        if (goodwill == 0 || !exchange.key().limits().hasAllowance()) {
+            then.run();
+            return;
+        }
+        exchange.read(
+                exchange.placement().owner(ShardKinds.CHECKOUT, asked.checkout()),
+                new Query.Find(asked.checkout(), Query.Until.NOW, 0),
+                saved -> {
+                    Checkout checkout = Checkout.read(asked.checkout(), saved);
+                    if (CheckoutLimit.legOf(checkout, asked.seller()) == 0) {
+                        throw Problem.of(Verdict.SELLER_NOT_IN_CHECKOUT);
+                    }
+                    call.checkAllowance(checkout.order().currency(), goodwill, then);
+                });
     }
 
     private static Allocation allocation(Fields body) {
@@ -253,12 +279,15 @@ public final class PaymentRoutes {
                             ofSeller.run();
                         },
                         _ -> true,
-                        () -> payOut(
-                                exchange,
-                                call,
-                                new LedgerCommand.PayOut(
-                                        seller, id, currency, amount, origin.at(wanted), Holdings.NONE),
-                                resent)));
+                        () -> call.checkAllowance(
+                                currency,
+                                amount,
+                                () -> payOut(
+                                        exchange,
+                                        call,
+                                        new LedgerCommand.PayOut(
+                                                seller, id, currency, amount, origin.at(wanted), Holdings.NONE),
+                                        resent))));
     }
 
     private static void payOut(

@@ -7,6 +7,7 @@ import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.api.Allowance;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Requesters;
@@ -117,6 +118,11 @@ final class SagaCall<S extends Saga> {
                     rulesIfUntraced = waiting;
                     then.run();
                 });
+    }
+
+    /** See {@link Allowance#checkIfNew}. */
+    void checkAllowance(String currency, long amount, Runnable then) {
+        new Allowance(exchange).checkIfNew(shard, new Query.Find(key, Query.Until.NOW, 0), currency, amount, then);
     }
 
     void write(Command command) {

@@ -3,6 +3,7 @@ package pay.tessaly.api.reconcile;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import pay.tessaly.api.Allowance;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.FundingJson;
@@ -10,6 +11,7 @@ import pay.tessaly.api.Problem;
 import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Trait;
+import pay.tessaly.api.Scope;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
@@ -35,7 +37,9 @@ public final class AllocationRoutes {
     static final long POLL_MS = 20;
 
     public static final List<Route> ALL = List.of(
-            new Route("PUT", PATH, Route.Access.FINANCE, AllocationRoutes::allocate).that(Trait.CHECKS_AMOUNT),
+            new Route("PUT", PATH, Route.Access.FINANCE, AllocationRoutes::allocate)
+                    .alsoFor(Scope.ADJUSTMENTS)
+                    .that(Trait.CHECKS_AMOUNT, Trait.CHECKS_ALLOWANCE),
             new Route("GET", PATH, Route.Access.READ, AllocationRoutes::read));
 
     /** A chargeback, and one of the legs that bear it. */
@@ -83,14 +87,20 @@ public final class AllocationRoutes {
             }
             boolean wasLost = !RecoveryStage.of(exchange.placement()).hasResumed()
                     || (disputed > 0 && RecoveryStage.hasOutwaited(exchange.placement()));
-            exchange.write(
-                    ownerOf(fact, exchange),
-                    Requesters.signWithRequest(
-                            exchange,
-                            wasLost
-                                    ? new RestorationCommand.Reallocate(asked, disputed)
-                                    : new CheckoutCommand.Allocate(asked)),
-                    _ -> showOncePosted(exchange, borne, POLLS));
+            new Allowance(exchange)
+                    .checkIfNew(
+                            ownerOf(fact, exchange),
+                            allocationOf(borne),
+                            chargeback.currency(),
+                            moved.amount(),
+                            () -> exchange.write(
+                                    ownerOf(fact, exchange),
+                                    Requesters.signWithRequest(
+                                            exchange,
+                                            wasLost
+                                                    ? new RestorationCommand.Reallocate(asked, disputed)
+                                                    : new CheckoutCommand.Allocate(asked)),
+                                    _ -> showOncePosted(exchange, borne, POLLS)));
         });
     }
 
@@ -133,6 +143,10 @@ public final class AllocationRoutes {
         return Problem.notFound("there is no such late fact");
     }
 
+    private static Query allocationOf(Borne borne) {
+        return new Query.Find(borne.key(), Query.Until.NOW, 0);
+    }
+
     /** After a split, that may not be the shard that booked the fact. */
     static Shard ownerOf(Booked fact, Exchange exchange) {
         return exchange.placement().owner(ShardKinds.CHECKOUT, fact.checkout());
@@ -140,8 +154,7 @@ public final class AllocationRoutes {
 
     /** So a balance that is read afterwards has the credit. A leader of release 0.5 doesn't say whether it is posted. */
     private static void showOncePosted(Exchange exchange, Borne borne, int pollsLeft) {
-        var query = new Query.Find(borne.key(), Query.Until.NOW, 0);
-        exchange.read(ownerOf(borne.fact, exchange), query, answer -> {
+        exchange.read(ownerOf(borne.fact, exchange), allocationOf(borne), answer -> {
             ChargebackAllocation saved = ChargebackAllocation.read(answer);
             if (answer.remaining() == 0 || !answer.flag()) {
                 exchange.json(200, json -> view(saved, json));

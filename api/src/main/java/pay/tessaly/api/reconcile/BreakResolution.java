@@ -1,7 +1,10 @@
 package pay.tessaly.api.reconcile;
 
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.api.Allowance;
 import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
@@ -92,18 +95,24 @@ final class BreakResolution {
                     && found.difference().either().currency().isEmpty()) {
                 throw body.invalid("amount", "and currency must be given, since this row's can't be read");
             }
-            found.difference()
-                    .amounts()
-                    .forEach((code, sum) -> exchange.key().limits().require(code, Math.abs(sum)));
+            Map<String, Long> moved = new TreeMap<>();
+            found.difference().amounts().forEach((code, sum) -> moved.put(code, Math.abs(sum)));
             if (moves(direction)) {
                 Movement row = found.difference().either();
-                exchange.key()
-                        .limits()
-                        .require(
-                                currency.isEmpty() ? row.currency() : currency,
-                                currency.isEmpty() ? Math.abs(row.amount()) : amount);
+                moved.merge(
+                        currency.isEmpty() ? row.currency() : currency,
+                        currency.isEmpty() ? Math.abs(row.amount()) : amount,
+                        Math::max);
             }
-            save();
+            moved.forEach(exchange.key().limits()::require);
+            moved.values().removeIf(sum -> sum == 0);
+            if (!found.isOpen() || moved.isEmpty()) {
+                save();
+            } else if (moved.size() == 1) {
+                moved.forEach((code, sum) -> new Allowance(exchange).check(code, sum, this::save));
+            } else {
+                new Allowance(exchange).requireApproval(this::save);
+            }
         });
     }
 

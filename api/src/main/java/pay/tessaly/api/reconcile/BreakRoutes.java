@@ -8,6 +8,7 @@ import pay.tessaly.api.GatewayJson;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Trait;
+import pay.tessaly.api.Scope;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.engine.gateway.GatewayRoster;
@@ -30,7 +31,8 @@ public final class BreakRoutes {
                             Route.Access.FINANCE,
                             exchange -> new BreakResolution(exchange, inPath(exchange)).run())
                     .judging("note")
-                    .that(Trait.CHECKS_AMOUNT));
+                    .alsoFor(Scope.ADJUSTMENTS)
+                    .that(Trait.CHECKS_AMOUNT, Trait.CHECKS_ALLOWANCE));
 
     private static final long POSTING_POLL_MS = 50;
 

@@ -36,6 +36,7 @@ schemas:
       timestamp: {$ref: Time}
       key: {$ref: KeyName}
       actor: {$ref: Actor}
+      approved_by: {$ref: Approver}
       subject: {type: string, description: "The id of the refund, payout, key or other thing that the type names."}
       checkout: {$ref: Id}
       seller: {$ref: Id}

@@ -49,7 +49,7 @@ components:
   responses:
     Problem:
       description: >-
-        400, 401, 403, 404, 409, 413 and 422 saved nothing. 429 and 503 saved nothing and never will: retry after
+        400, 401, 403, 404, 409, 413 and 422 saved nothing, except that 409 `awaiting_approval` saved the request for an approver. 429 and 503 saved nothing and never will: retry after
         Retry-After. After 504, or no answer, a write may have been saved: send the same request again.
       headers:
         Retry-After: {description: Seconds., schema: {type: integer}}
@@ -122,3 +122,4 @@ components:
         code: {type: string, examples: [id_reused, invalid_field, overloaded, outcome_unknown]}
         detail: {type: string, description: Names the field or the cause.}
         retriable: {type: boolean}
+        approval: {type: string, description: "With `awaiting_approval` and `not_approved`, the id of the approval."}

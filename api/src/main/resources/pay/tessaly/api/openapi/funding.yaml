@@ -73,3 +73,4 @@ schemas:
       key: {type: string, description: The name of the key that made it.}
       created_at: {$ref: Time}
       actor: {$ref: Actor}
+      approved_by: {$ref: Approver}

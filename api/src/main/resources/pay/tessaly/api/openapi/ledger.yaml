@@ -205,6 +205,7 @@ schemas:
       reason: {$ref: Reason}
       key: {$ref: KeyName}
       actor: {$ref: Actor}
+      approved_by: {$ref: Approver}
       gateway_operation: {type: string}
       gateway: {type: string, description: "The one whose part of gateway:clearing it changes. A break's entry has none."}
       postings: {type: array, items: {$ref: Posting}}

@@ -494,7 +494,7 @@ schemas:
       checkouts: {$ref: IntakeState}
       refunds: {$ref: IntakeState}
       payouts: {$ref: IntakeState}
-  Scope: {type: string, enum: [checkout, support, finance, read-only, export, metrics, admin]}
+  Scope: {type: string, enum: [checkout, support, finance, payouts, adjustments, read-only, export, metrics, admin]}
   KeyRequest:
     type: object
     required: [name, scope]
@@ -503,6 +503,8 @@ schemas:
       scope: {$ref: Scope}
       expires_at: {$ref: Time}
       max_amount: {$ref: MaxAmount}
+      daily_amount: {$ref: DailyAmount}
+      approval_above: {$ref: ApprovalAbove}
   Key:
     type: object
     required: [name, revoked]
@@ -512,6 +514,8 @@ schemas:
       scope: {$ref: Scope}
       expires_at: {$ref: Time}
       max_amount: {$ref: MaxAmount}
+      daily_amount: {$ref: DailyAmount}
+      approval_above: {$ref: ApprovalAbove}
       created_at: {$ref: Time}
       revoked: {type: boolean}
       suspended: {type: boolean}

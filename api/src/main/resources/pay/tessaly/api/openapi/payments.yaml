@@ -260,6 +260,7 @@ schemas:
       metadata: {$ref: Metadata}
       key: {type: string, description: The name of the key that made it.}
       actor: {$ref: Actor}
+      approved_by: {$ref: Approver}
       checkout: {$ref: Id}
       seller: {$ref: Id}
       platform: {$ref: PlatformLeg}
@@ -278,6 +279,7 @@ schemas:
     properties:
       key: {$ref: KeyName}
       actor: {$ref: Actor}
+      approved_by: {$ref: Approver}
       id: {$ref: Id}
       status: {type: string, enum: [pending, paid, failed, returned]}
       version: {$ref: Version}

@@ -65,7 +65,7 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
         boolean isEvent = switch (item.kind()) {
             case Stored.CHECKOUT, Stored.ENDED_LEG, Stored.REFUND, Stored.PAYOUT, Stored.BREAK, Stored.RELEASED_FUNDS ->
                 true;
-            case Stored.CHALLENGE_STEP, Stored.RELEASE_EVENT, Stored.NEW_HOLD -> true;
+            case Stored.CHALLENGE_STEP, Stored.RELEASE_EVENT, Stored.NEW_HOLD, Stored.APPROVAL -> true;
             case Stored.ACT -> AuditLog.isEvent(item.value().fork());
             case Stored.FILED ->
                 Finance.isAdjustment(item.key())

@@ -3,6 +3,8 @@ package pay.tessaly.backoffice.events;
 import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.money.approval.Approval;
 import pay.tessaly.money.saga.Stored;
 
 /** The types of event, and the kinds of record that give them. */
@@ -43,11 +45,19 @@ public final class EventTypes {
                     BEFORE_0_5.stream(), Stream.of(AUTHORIZED, ADJUSTED, RUN_FINISHED))
             .toList();
 
-    public static final List<String> ALL = Stream.concat(
-                    BEFORE_0_7.stream(), Stream.of(HOLD_PLACED, HOLD_RELEASED, AUDITED, DECLINED))
+    private static final List<String> OF_APPROVALS =
+            Stream.of(Approval.Status.values()).map(EventTypes::of).toList();
+
+    public static final List<String> ALL = Stream.of(
+                    BEFORE_0_7, List.of(HOLD_PLACED, HOLD_RELEASED, AUDITED, DECLINED), OF_APPROVALS)
+            .flatMap(List::stream)
             .toList();
 
     private EventTypes() {}
+
+    public static String of(Approval.Status status) {
+        return "approval." + (status == Approval.Status.AWAITING_APPROVAL ? "requested" : Json.name(status));
+    }
 
     /** Those that every node of a cluster at this level knows. */
     public static List<String> at(FeatureLevel level) {
@@ -67,7 +77,10 @@ public final class EventTypes {
             case "funds.released" -> kind == Stored.RELEASED_FUNDS || kind == Stored.RELEASE_EVENT;
             case ADJUSTED, RUN_FINISHED, HOLD_PLACED, HOLD_RELEASED -> kind == Stored.FILED;
             case AUDITED -> kind == Stored.ACT;
-            default -> kind == Stored.LATE_FACT || kind == Stored.LATE_FACT_EVENT;
+            default ->
+                OF_APPROVALS.contains(type)
+                        ? kind == Stored.APPROVAL
+                        : kind == Stored.LATE_FACT || kind == Stored.LATE_FACT_EVENT;
         };
     }
 }

@@ -21,7 +21,8 @@ public final class KeysCommand extends RemoteCommand {
                             names = "--scope",
                             required = true,
                             paramLabel = "SCOPE",
-                            description = "checkout, support, finance, read-only, export, metrics or admin.")
+                            description =
+                                    "checkout, support, finance, payouts, adjustments, read-only, export, metrics or admin.")
                     String scope,
             @Option(
                             names = "--expires-at",
@@ -35,12 +36,37 @@ public final class KeysCommand extends RemoteCommand {
                             description =
                                     "The most that one request may move. Repeat it for each currency that the key may use.")
                     @Nullable
-                    Map<String, Long> maxAmounts)
+                    Map<String, Long> maxAmounts,
+            @Option(
+                            names = "--daily-amount",
+                            paramLabel = "CODE=MINOR_UNITS",
+                            description =
+                                    "What it may move in 24 hours with nobody's approval. Repeat it for each currency.")
+                    @Nullable
+                    Map<String, Long> dailyAmounts,
+            @Option(
+                            names = "--approval-above",
+                            paramLabel = "CODE=MINOR_UNITS",
+                            description = "A larger request needs another key's approval. It needs --daily-amount.")
+                    @Nullable
+                    Map<String, Long> thresholds)
             throws InterruptedException {
         JsonNode answer = remote().call(
                         "POST",
                         "/v1/keys",
-                        fields("name", name, "scope", scope, "expires_at", expiresAt, "max_amount", maxAmounts));
+                        fields(
+                                "name",
+                                name,
+                                "scope",
+                                scope,
+                                "expires_at",
+                                expiresAt,
+                                "max_amount",
+                                maxAmounts,
+                                "daily_amount",
+                                dailyAmounts,
+                                "approval_above",
+                                thresholds));
         output.say(answer, answer.path("key").asString());
     }
 

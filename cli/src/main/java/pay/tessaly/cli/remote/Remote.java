@@ -135,6 +135,8 @@ public record Remote(Connection connection) {
             throw switch (failure) {
                 case TessalyException.OutcomeUnknown _ ->
                     CommandFailure.unsettled("the outcome is unknown: " + cause + ". Run the same command again");
+                case TessalyException.Rejected rejected
+                when rejected.code().equals("awaiting_approval") -> CommandFailure.unsettled(cause);
                 case TessalyException.Rejected rejected ->
                     new CommandFailure(
                             rejected.status() == 401

@@ -41,7 +41,7 @@ public record RefundNote(String reason, Metadata metadata, Requester requester) 
     @Override
     public void write(Encoder out) {
         if (!equals(NONE)) {
-            TaggedFields.writeIfAny(out).text(ACTOR, requester.actor()).end();
+            TaggedFields.writeIfAny(out).text(ACTOR, requester.storedActor()).end();
             metadata.write(out.number(FOLLOWS).text(reason));
             out.text(requester.key());
         }

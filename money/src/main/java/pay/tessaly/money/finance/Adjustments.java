@@ -39,9 +39,9 @@ final class Adjustments {
         }
         PlacedEntry placed = PlacedEntry.at(filed.history(), journal.post(entry, nowMs));
         filed.add(Saga.key(entry.seller(), entry.transfer()), placed);
-        var requester = new Requester(
-                requireNonNull(entry.adjustment()).keyName(),
-                entry.origin().requester().actor());
+        Requester requester = entry.origin()
+                .requester()
+                .withKey(requireNonNull(entry.adjustment()).keyName());
         effects.accepted(new Act(
                 "adjustment.posted",
                 "",

@@ -26,7 +26,8 @@ public enum PartTag {
     LATER_SEARCHES(103, FeatureLevel.V0_5),
     /** On a ledger shard the releases that lack their events, and on a checkout shard those events. */
     RELEASES(104, FeatureLevel.V0_5),
-    AUDIT(110, FeatureLevel.V0_5);
+    AUDIT(110, FeatureLevel.V0_5),
+    APPROVALS(112, FeatureLevel.V0_7);
 
     /** A tag takes one byte. */
     private static final @Nullable PartTag[] BY_NUMBER = new PartTag[Byte.MAX_VALUE + 1];

@@ -25,7 +25,7 @@ public record Origin(GatewayNumber gateway, Requester requester) {
     public boolean isUnknown() {
         return !gateway.isRecorded()
                 && requester.key().isEmpty()
-                && requester.actor().isEmpty();
+                && requester.storedActor().isEmpty();
     }
 
     /** What a cluster may send, or a shard may keep, at this level. */
@@ -40,7 +40,7 @@ public record Origin(GatewayNumber gateway, Requester requester) {
     public TaggedFields.Writer write(TaggedFields.Writer fields) {
         return fields.number(GATEWAY, gateway.number())
                 .text(KEY, requester.key())
-                .text(ACTOR, requester.actor());
+                .text(ACTOR, requester.storedActor());
     }
 
     public static Origin read(TaggedFields fields) {

@@ -58,6 +58,9 @@ public final class Stored {
     public static final int RELEASE_MARK = 101;
     public static final int DESTINATION = 110;
 
+    public static final int APPROVAL = 115;
+    public static final int COUNTED_REQUEST = 116;
+
     private Stored() {}
 
     public static boolean isParked(int kind) {

@@ -59,7 +59,14 @@ public enum Verdict implements Reply {
     PAYOUT_OPEN,
     /** A chargeback that legs share is allocated or won in part, or its checkout isn't sold. */
     SHARES_FIXED,
-    SHARES_DONT_FIT;
+    SHARES_DONT_FIT,
+    /** A request with other terms awaits approval under this id. */
+    OTHER_AWAITS_APPROVAL,
+    TOO_MANY_APPROVALS,
+    /** Whoever asked can't approve. */
+    OWN_REQUEST,
+    /** An approval has gone the other way. */
+    ALREADY_DECIDED;
 
     public static final List<Verdict> ALL = List.of(values());
 

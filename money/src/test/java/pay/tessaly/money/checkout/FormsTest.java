@@ -28,7 +28,7 @@ import pay.tessaly.money.saga.Verdict;
 
 /** What sagas and entries record at each level, and what that costs. */
 class FormsTest {
-    private static final Origin ORIGIN = new Origin(GatewayNumber.of(2), new Requester("shop", "agent-7"));
+    private static final Origin ORIGIN = new Origin(GatewayNumber.of(2), Requester.of("shop", "agent-7"));
     private static final Order ORDER = Shop.order(false, new Split(1000, 100, 70));
 
     private final Shop shop = new Shop();
@@ -72,7 +72,7 @@ class FormsTest {
     @Test
     void sagasAndEntriesKeepTheirGatewayAndWhoAsked() {
         shop.upgrade(FeatureLevel.V0_5);
-        var support = new Requester("support", "agent-9");
+        var support = Requester.of("support", "agent-9");
         Payout payout = sellRefundAndPay(support);
 
         assertThat(new Origin(shop.checkout("c").gateway(), shop.checkout("c").requester()))

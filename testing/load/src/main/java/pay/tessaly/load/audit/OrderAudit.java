@@ -130,7 +130,10 @@ record OrderAudit(OrderHistory seen, List<GatewayOperation> operations, List<Jou
                 Promise.ONCE,
                 "was authorized before its shopper passed the challenge");
         require(
-                operations.stream().filter(each -> each.type() == OperationType.AUTHORIZATION).count() == shown.attemptCount()
+                operations.stream()
+                                        .filter(each -> each.type() == OperationType.AUTHORIZATION)
+                                        .count()
+                                == shown.attemptCount()
                         || !seen.order().isRetried(),
                 Promise.ONCE,
                 "shows " + shown.attemptCount() + " attempts, and the gateway has " + operations);
@@ -141,7 +144,9 @@ record OrderAudit(OrderHistory seen, List<GatewayOperation> operations, List<Jou
                     wasDeclined
                             && shown.status().equals("compensated")
                             && ("authorization_declined".equals(shown.reason())
-                                    || ("canceled".equals(shown.reason()) && (challenge == Challenge.ABANDONED || seen.order().isRetried()))),
+                                    || ("canceled".equals(shown.reason())
+                                            && (challenge == Challenge.ABANDONED
+                                                    || seen.order().isRetried()))),
                     Promise.MEANING,
                     "has no hold, and is " + shown + " with " + operations);
         }

@@ -86,7 +86,8 @@ public record ShownOrder(
                 && attemptCount() >= earlier.attemptCount()
                 && (attemptCount() > earlier.attemptCount()
                         ? stage(earlier.status) < stage("authorized")
-                        : mayBecome(earlier.status, status) && !(earlier.awaitsMethod() && status.matches("authorized|completed")))
+                        : mayBecome(earlier.status, status)
+                                && !(earlier.awaitsMethod() && status.matches("authorized|completed")))
                 && !(earlier.status.equals("compensating") && status.equals("completed"))
                 && IntStream.range(0, legs.size())
                         .allMatch(leg -> mayBecome(earlier.legs.get(leg).status, legs.get(leg).status));

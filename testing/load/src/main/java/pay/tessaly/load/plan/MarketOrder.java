@@ -12,7 +12,8 @@ import pay.tessaly.load.workload.Workload;
  * @param refundsAll once it has completed, all that remains of it is refunded
  * @param isRetried its first card is declined. The challenge is that of the second, whose decline makes the client cancel
  */
-public record MarketOrder(String id, String currency, Challenge challenge, boolean refundsAll, List<Leg> legs, boolean isRetried) {
+public record MarketOrder(
+        String id, String currency, Challenge challenge, boolean refundsAll, List<Leg> legs, boolean isRetried) {
     /** Of the shoppers who meet 3-D Secure, this share fails it, and as many leave. */
     private static final double UNLUCKY_SHOPPERS = 0.1;
 

@@ -1,17 +1,16 @@
 package pay.tessaly.load.traffic;
 
-import java.time.Duration;
-import java.util.HashSet;
-import java.util.Set;
-
 import java.net.URI;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import pay.tessaly.load.history.OrderHistory;
@@ -43,6 +42,7 @@ final class Fulfilment {
 
     /** The shipped legs that wait for the order's one capture. */
     private final List<Integer> uncaptured = new ArrayList<>();
+
     private final Set<String> acceptedTokens = new HashSet<>();
     private long triesDueUs = Long.MAX_VALUE;
 
@@ -68,7 +68,12 @@ final class Fulfilment {
             body.put("three_d_secure", Map.of("return_url", "https://shop.example/return"));
         }
         if (order.isRetried()) {
-            body.put("retry_until", Instant.EPOCH.plus(stage.clock().originEpochUs(), ChronoUnit.MICROS).plus(Duration.ofDays(1)).toString());
+            body.put(
+                    "retry_until",
+                    Instant.EPOCH
+                            .plus(stage.clock().originEpochUs(), ChronoUnit.MICROS)
+                            .plus(Duration.ofDays(1))
+                            .toString());
         }
         awaitAnswer(new Call("PUT", UNTIL_AUTHORIZED, body, _ -> {}));
     }

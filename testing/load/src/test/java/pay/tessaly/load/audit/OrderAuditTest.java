@@ -65,7 +65,8 @@ class OrderAuditTest {
                 null,
                 List.of(
                         new ShownOrder.Leg(legStatus, new ShownOrder.Terms(500, 50, 40, 400L), null),
-                        new ShownOrder.Leg("canceled", null, null)), null);
+                        new ShownOrder.Leg("canceled", null, null)),
+                null);
     }
 
     private static GatewayOperation operation(OperationType type, String seller, long amount, long atUs) {

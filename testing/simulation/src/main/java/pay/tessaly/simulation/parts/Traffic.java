@@ -29,6 +29,9 @@ final class Traffic {
     private int orders;
     private int asked;
 
+    /** A key with an allowance, which can be made only after the upgrade. */
+    private String clerk = "";
+
     private Traffic(World world, Witness witness) {
         this.witness = witness;
         this.world = world;
@@ -61,7 +64,20 @@ final class Traffic {
             case 7 -> send("PUT", "/v1/payout-runs/run" + asked, "{\"currency\": \"USD\"}");
             case 8 -> endHoldWatch(recent.substring(recent.lastIndexOf('/') + 1));
             case 9 -> send("POST", recent + "/legs/" + seller + "/release", "");
+            case 10 -> payAsClerk(seller);
             default -> checkOut(seller);
+        }
+    }
+
+    private void payAsClerk(String seller) {
+        if (clerk.isEmpty()) {
+            String key = "{\"name\": \"k%d\", \"scope\": \"payouts\", \"daily_amount\": {\"USD\": 1}}".formatted(asked);
+            world.client().call("POST", "/v1/keys", key, reply -> clerk = clerk.isEmpty() ? reply.text("key") : clerk);
+        } else {
+            String path = "/v1/sellers/" + seller + "/payouts/p" + asked;
+            world.client()
+                    .callWithKey(
+                            clerk, world.anyMachine(), "PUT", path, "{\"currency\": \"USD\", \"amount\": 1}", _ -> {});
         }
     }
 

@@ -113,7 +113,7 @@ public final class OtherCards implements Scenario {
         List<String> shuffled = new ArrayList<>(gateways);
         Collections.shuffle(shuffled, time.random());
         return shuffled.stream()
-                .limit(time.between(1, 2))
+                .limit(time.random().nextInt(1, 3))
                 .map(name -> "{\"gateway\": \"%s\", \"token\": \"%s\"}".formatted(name, token))
                 .collect(Collectors.joining(", ", "\"payment_methods\": [", "]"));
     }
@@ -168,10 +168,18 @@ public final class OtherCards implements Scenario {
         }
     }
 
+    private void cancel(Visit visit) {
+        visit.canceled = true;
+        call(visit, "POST", "/cancel", "", _ -> {});
+    }
+
     private void tryAgain(Visit visit, int number) {
-        if (time.chance(0.15)) {
-            visit.canceled = true;
-            call(visit, "POST", "/cancel", "", _ -> {});
+        if (world.isFaulty() && time.chance(0.15)) {
+            time.afterMs(time.random().nextLong(10_000), () -> cancel(visit));
+            return;
+        }
+        if (time.chance(0.1)) {
+            cancel(visit);
         }
         if (visit.retryUntilMs < wallMs() + 10_000 && time.chance(0.3)) {
             return;

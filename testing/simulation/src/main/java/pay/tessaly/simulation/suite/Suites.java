@@ -163,6 +163,7 @@ public final class Suites {
                     RestoreSuites.all(),
                     ChallengeSuites.all(),
                     AttemptSuites.all(),
+                    ControlSuites.all(),
                     PartSuites.all(),
                     SplitSuites.all())
             .flatMap(each -> each)

@@ -19,7 +19,7 @@ import tools.jackson.databind.json.JsonMapper;
 
 /** Calls the API, at a machine drawn at random unless one is named. */
 public final class Client {
-    static final String ADMIN_KEY = "admin-key";
+    public static final String ADMIN_KEY = "admin-key";
 
     private static final String VERSION_HEADER = "tpay-settings-version";
     private static final JsonMapper JSON = new JsonMapper();

@@ -1,0 +1,8 @@
+# shellcheck shell=bash
+# Sourced by plant-bugs.sh.
+
+# Limits and approvals.
+plant spending-forgotten approvals approval/Spending 'sums.put(in.text(), in.number());' 'sums.put(in.text(), 0 * in.number());'
+plant own-request-approved approvals approval/Approvals 'found.wasAskedBy(by)' false
+plant goodwill-unlimited approvals payments/PaymentRoutes 'goodwill == 0 ||' 'goodwill >= 0 ||'
+plant approver-unnamed approvals api/Allowance '.approvedBy(approved.decider().key())' ''
