@@ -194,8 +194,7 @@ public record LostHolds(GatewayLinks links, Function<Reactor, Gateways> gateways
                 new GatewayCall.Undoing("lost_order"));
         gateways.apply(exchange.reactor())
                 .of(hold.gateway(), checkout)
-                .gateway()
-                .send(
+                .sendOnce(
                         call,
                         answer -> exchange.run(() -> {
                             if (!answer.isSuccess() && !(answer instanceof GatewayResult.Pending)) {

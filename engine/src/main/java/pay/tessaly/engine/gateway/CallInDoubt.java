@@ -131,13 +131,13 @@ final class CallInDoubt {
         String operation = settled;
         settled = null;
         if (operation != null) {
-            gateway.read(terms, operation, call);
+            gateway.read(terms, operation, call::onAnswer);
         } else if (chosen == Activity.SENDING) {
-            gateway.send(terms, call);
+            scheduler.sendOnce(terms, call::onAnswer);
         } else {
             switch (inquiry) {
-                case LOOK_UP, GLANCE -> gateway.lookUp(terms, call);
-                case CLOSING -> gateway.closeKey(terms, (answer, _) -> call.accept(answer));
+                case LOOK_UP, GLANCE -> gateway.lookUp(terms, call::onAnswer);
+                case CLOSING -> gateway.closeKey(terms, (answer, _) -> call.onAnswer(answer));
                 case CANARY -> absence().searchCanary(call::onCanary);
             }
         }

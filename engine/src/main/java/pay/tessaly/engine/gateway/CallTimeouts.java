@@ -6,7 +6,7 @@ import pay.tessaly.money.saga.OperationRef;
 
 /**
  * How long one reactor waits for the gateway's answer, for each kind of call. It follows the answers' times as TCP's
- * retransmission timer does. When answers stop, only one call in 2 s waits longer, to tell a slow gateway from a silent one.
+ * retransmission timer does, and their tail once there are enough of them. When answers stop, only one call in 2 s waits longer, to tell a slow gateway from a silent one.
  * If all did, they would all still be waiting when a silent one came back.
  */
 public final class CallTimeouts {
@@ -16,7 +16,12 @@ public final class CallTimeouts {
     private static final long MAX_MS = 20_000;
 
     /** An authorization or a capture proves that at once, if the gateway still has the key. It may wait as long as a request can run. */
-    private static final long MAX_WITH_QUICK_PROOF_MS = 30_000;
+    static final long LONGEST_MS = 30_000;
+
+    /** With the usual spread of answers, one in a thousand takes half as long again as one in a hundred. */
+    private static final double BEYOND_TAIL = 1.5;
+
+    private static final long TAIL_KEPT_MS = 100;
 
     private static final int TIMEOUTS_BEFORE_PROBE = 3;
 
@@ -26,6 +31,9 @@ public final class CallTimeouts {
     private static final long NEVER = Long.MAX_VALUE;
 
     private static final class Timer {
+        final AnswerTimes times = new AnswerTimes();
+        long tailMs;
+        long tailDueMs = Long.MIN_VALUE;
         double meanMs;
         double deviationMs;
         int timeoutsInARow;
@@ -68,17 +76,28 @@ public final class CallTimeouts {
         return mostMs(kind);
     }
 
-    private long timeoutMs(OperationRef.Kind kind) {
+    /** After this long, a request counts as unanswered. */
+    long timeoutMs(OperationRef.Kind kind) {
         Timer timer = timers.get(kind.ordinal());
         double meanMs = Math.max(timer.meanMs, Math.max(probedMs, (double) nodesMeanMs));
         // Giving up on a slow answer costs a look-up that is as slow, so kinds that have the time wait three means.
         double leastSpareMs = mostMs(kind) > MAX_MS ? 2 * meanMs : meanMs;
-        return Math.clamp((long) (meanMs + Math.max(leastSpareMs, 4 * timer.deviationMs)), MIN_MS, mostMs(kind));
+        double byMeanMs = meanMs + Math.max(leastSpareMs, 4 * timer.deviationMs);
+        return Math.clamp((long) Math.max(byMeanMs, BEYOND_TAIL * (double) tailMs(timer)), MIN_MS, mostMs(kind));
+    }
+
+    private long tailMs(Timer timer) {
+        long nowMs = loop.recentMs();
+        if (nowMs >= timer.tailDueMs) {
+            timer.tailDueMs = nowMs + TAIL_KEPT_MS;
+            timer.tailMs = timer.times.tailMs(nowMs);
+        }
+        return timer.tailMs;
     }
 
     private long mostMs(OperationRef.Kind kind) {
         boolean reversible = kind == OperationRef.Kind.AUTHORIZATION || kind == OperationRef.Kind.CAPTURE;
-        return reversible && keysOutlastCalls ? MAX_WITH_QUICK_PROOF_MS : MAX_MS;
+        return reversible && keysOutlastCalls ? LONGEST_MS : MAX_MS;
     }
 
     /** @param first a replay or a read may be quick where the operation is slow, so only a first request can shorten the wait */
@@ -93,6 +112,7 @@ public final class CallTimeouts {
             sample(timer, tookMs, first);
         }
         if (first) {
+            timer.times.answered(tookMs, askedMs + tookMs);
             probedMs = Math.min(probedMs, probedMs + (tookMs - probedMs) / 8);
         }
         if (first || tookMs >= MIN_MS) {
@@ -111,6 +131,11 @@ public final class CallTimeouts {
     /** A call that we gave up on is still running at the gateway, so it takes at least that long. */
     void outlasted(OperationRef.Kind kind) {
         sample(timers.get(kind.ordinal()), timeoutMs(kind), false);
+    }
+
+    /** A first copy's request has ended with no answer, early or late. */
+    void lost(OperationRef.Kind kind) {
+        timers.get(kind.ordinal()).times.lost(loop.recentMs());
     }
 
     /** A call that fails at once, as on a refused connection, says nothing of slowness. */

@@ -20,8 +20,8 @@ public interface Gateway {
      */
     boolean makes(GatewayCall call, long fingerprint, boolean hasItsId);
 
-    /** Asks for the operation, under a key that depends only on the call's ref. */
-    void send(GatewayCall call, Consumer<GatewayResult> then);
+    /** Asks for the operation, under a key that depends only on the call's ref. Its caller says how long to wait for the answer. */
+    void send(GatewayCall call, long timeoutMs, Consumer<GatewayResult> then);
 
     /** Looks for the operation that was made for a call, in the search index. It moves no money. */
     void search(GatewayCall call, Consumer<GatewayResult> then);

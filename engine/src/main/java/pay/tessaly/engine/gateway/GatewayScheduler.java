@@ -21,6 +21,7 @@ import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.money.checkout.CheckoutSteps;
 import pay.tessaly.money.finance.Run;
+import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 
 /**
@@ -61,6 +62,7 @@ public final class GatewayScheduler {
     private final GatewayBudget budget;
     private final ArrayDeque<Long> readsQueuedMs = new ArrayDeque<>();
     private final CallTimeouts timeouts;
+    private final FirstCopies firstCopies;
     private final Meters meters;
     private final Set<InFlightCall> unknown = new HashSet<>();
     private final Set<InFlightCall> polled = new HashSet<>();
@@ -101,6 +103,7 @@ public final class GatewayScheduler {
         this.health = health;
         this.budget = budget;
         this.timeouts = timeouts;
+        firstCopies = new FirstCopies(loop, timeouts);
         this.meters = meters;
         this.agreedKeyTtlMs = agreedKeyTtlMs;
         setKeyTtl(agreedKeyTtlMs.getAsLong());
@@ -136,6 +139,19 @@ public final class GatewayScheduler {
 
     public GatewayHealth health() {
         return health;
+    }
+
+    CallTimeouts timeouts() {
+        return timeouts;
+    }
+
+    /** Sends a copy at once, and listens no longer than its timeout. */
+    public void sendOnce(GatewayCall call, Consumer<GatewayResult> then) {
+        gateway.send(call, timeouts.nextMs(call.ref().kind()), then);
+    }
+
+    FirstCopies firstCopies() {
+        return firstCopies;
     }
 
     public long keyTtlMs() {
@@ -281,6 +297,15 @@ public final class GatewayScheduler {
                 authorized += decided.succeeded() ? 1 : 0;
                 declined += decided.succeeded() ? 0 : 1;
             }
+        }
+    }
+
+    /** For a first copy's answer that comes after its timeout. The request has been counted, and only its time is news. */
+    void observeLate(InFlightCall inFlightCall, GatewayResult gatewayResult) {
+        if (gatewayResult.isOperation()) {
+            heard(gatewayResult, loop.recentMs() - inFlightCall.firstAskedMs());
+            seen.authorized += inFlightCall.kind == OperationRef.Kind.AUTHORIZATION ? 1 : 0;
+            timeouts.answered(inFlightCall.kind, inFlightCall.firstAskedMs(), true);
         }
     }
 

@@ -118,7 +118,7 @@ public final class HttpGateway implements Gateway {
     }
 
     @Override
-    public void send(GatewayCall call, Consumer<GatewayResult> then) {
+    public void send(GatewayCall call, long timeoutMs, Consumer<GatewayResult> then) {
         OperationRef ref = call.ref();
         String reference = references.reference(ref);
         String path = switch (ref.kind()) {
@@ -138,7 +138,7 @@ public final class HttpGateway implements Gateway {
         byte[] body = Json.object(json -> writeFields(call, json.writeStringProperty("reference", reference)));
         endpoint.send(
                 new Request("POST", path, headers, body),
-                timeouts.nextMs(ref.kind()),
+                timeoutMs,
                 new Sent(ref.kind(), Fingerprint.LOCAL.of(call, reference), then));
     }
 

@@ -35,6 +35,13 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
 
     CaptureGatherer.@Nullable Group group;
 
+    /** Its neighbours among the {@link FirstCopies}. */
+    @Nullable
+    InFlightCall older;
+
+    @Nullable
+    InFlightCall newer;
+
     CallCounts.State state = CallCounts.State.ACTIVE;
 
     /** Null until something has gone wrong, unless another may have used the key. */
@@ -59,8 +66,10 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     private int requests;
     private long pauseEndMs;
 
-    /** When the latest request was made. There is never more than one under way. */
+    /** When the latest request was made. Only the first copy can be under way beside it, once that has timed out. */
     private long askedMs;
+
+    private long firstAskedMs;
 
     /** @param ageMs at least as long as has passed since another could first use the key */
     InFlightCall(CallDispatcher dispatcher, GatewayCall call, CallSafety.Origin origin, long ageMs) {
@@ -182,10 +191,12 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             searchForEarlierReversal(call, decline);
         } else if (pending != null) {
             activity = Activity.POLLING;
-            gateway.read(call, pending, this);
+            gateway.read(call, pending, this::onAnswer);
         } else if (doubt == null) {
             activity = Activity.SENDING;
-            gateway.send(call, scheduler.meters().tracer().gatewayCall(call.ref(), this));
+            firstAskedMs = askedMs;
+            long openMs = scheduler.firstCopies().add(this);
+            gateway.send(call, openMs, scheduler.meters().tracer().gatewayCall(call.ref(), this));
         } else {
             activity = doubt.choose(lastResult, askedMs);
             doubt.ask(activity, call);
@@ -215,8 +226,44 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         }
     }
 
+    long firstAskedMs() {
+        return firstAskedMs;
+    }
+
+    /** Takes the end of the first copy's request. */
     @Override
     public void accept(GatewayResult gatewayResult) {
+        if (gatewayResult == GatewayResult.Nothing.NO_ANSWER) {
+            scheduler.timeouts().lost(kind);
+        }
+        if (scheduler.firstCopies().end(this)) {
+            onAnswer(gatewayResult);
+        } else {
+            onLateAnswer(gatewayResult);
+        }
+    }
+
+    /** The first copy is still listened to, but the call goes on as if it were lost. */
+    void timeOut() {
+        onAnswer(GatewayResult.Nothing.NO_ANSWER);
+    }
+
+    /** It counts as a callback would. Anything but a decision or a challenge is left to the request that has followed it. */
+    private void onLateAnswer(GatewayResult gatewayResult) {
+        scheduler.observeLate(this, gatewayResult);
+        if (gatewayResult instanceof GatewayResult.Decided decided) {
+            decide(decided.toOutcome(ref()));
+        } else if (gatewayResult instanceof GatewayResult.Pending waiting && isChallenge(waiting)) {
+            dispatcher.challenged(this, waiting);
+        }
+    }
+
+    private boolean isChallenge(GatewayResult.Pending waiting) {
+        return !waiting.actionUrl().isEmpty() && !call().returnUrl().isEmpty();
+    }
+
+    /** Takes the answer to the latest request. */
+    void onAnswer(GatewayResult gatewayResult) {
         scheduler.observe(this, gatewayResult, askedMs, requests == 1);
         lastResult = over ? lastResult : gatewayResult.result();
         shown |= gatewayResult.isOperation();
@@ -229,9 +276,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         activity = Activity.SAVING;
         switch (gatewayResult) {
             case GatewayResult.Decided decided -> onDecided(decided, answered);
-            case GatewayResult.Pending waiting
-            when !waiting.actionUrl().isEmpty() && !call().returnUrl().isEmpty() ->
-                dispatcher.challenged(this, waiting);
+            case GatewayResult.Pending waiting when isChallenge(waiting) -> dispatcher.challenged(this, waiting);
             case GatewayResult.Pending(String operation, String _) -> onPending(operation);
             case GatewayResult.Throttled _, GatewayResult.Nothing _ -> onNoOperation(gatewayResult, answered);
         }

@@ -183,7 +183,7 @@ final class SpareHold {
         dispatcher.leader().gate().whenArchived(() -> {
             busy = false;
             if (dispatcher.mayCall()) {
-                ask(gateway()::send, call, then);
+                ask(scheduler::sendOnce, call, then);
             }
         });
     }

@@ -45,6 +45,23 @@ class CallTimeoutsTest {
         assertThat(timeouts.nextMs(kind)).isEqualTo(mostMs);
     }
 
+    /** Of a thousand first copies, 20 take 8 s and some are lost. The quick ones come last, so that the mean forgets the slow. */
+    @ParameterizedTest
+    @CsvSource({"0, 12750", "100, 5000"})
+    void itFollowsTheTailUnlessMoreAreLostThanSlow(int lost, long expectedMs) {
+        loop.nowMs = 8000;
+        for (int i = 0; i < 1000; i++) {
+            if (i < lost) {
+                timeouts.lost(Kind.CAPTURE);
+            } else {
+                timeouts.answered(Kind.CAPTURE, i < lost + 20 ? 0 : 7800, true);
+            }
+        }
+        assertThat(timeouts.nextMs(Kind.CAPTURE)).isEqualTo(expectedMs);
+        loop.nowMs += 20_000;
+        assertThat(timeouts.nextMs(Kind.CAPTURE)).isEqualTo(5000);
+    }
+
     @Test
     void inSilenceOnlyAFewCallsWaitLong() {
         timeOutThrice(Kind.CAPTURE);

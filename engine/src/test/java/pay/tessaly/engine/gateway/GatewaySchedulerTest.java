@@ -1,6 +1,7 @@
 package pay.tessaly.engine.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -129,6 +130,7 @@ class GatewaySchedulerTest {
             .toList();
     private boolean hasLease = true;
     private int looksAtLease;
+    private @Nullable CallDispatcher dispatcher;
 
     private static HttpGateway.Endpoint answering(int status) {
         return (_, _, then) -> then.accept(new Response(status, Headers.NONE, new byte[0]));
@@ -162,7 +164,7 @@ class GatewaySchedulerTest {
             return new GatewayScheduler(
                     loop, gateway, place, budgets.get(place), new GatewayHealth(), timeouts, () -> 86_400_000, meters);
         };
-        var dispatcher = new CallDispatcher(
+        dispatcher = new CallDispatcher(
                 new Gateways(() -> roster, schedulers, meters),
                 new ShardFeed(new References("test")),
                 new KeyAges(loop, _ -> {}),
@@ -173,16 +175,21 @@ class GatewaySchedulerTest {
                 _ -> null,
                 _ -> {});
         for (int i = 0; i < count; i++) {
-            dispatcher.start(new GatewayCall(
-                    new OperationRef(kind, "c" + i, "s", 1),
-                    GatewayNumber.BY_HASH,
-                    0,
-                    5,
-                    "USD",
-                    "op",
-                    GatewayCall.PLAIN));
+            start(kind, "c" + i);
         }
         loop.runTimers();
+    }
+
+    private void start(OperationRef.Kind kind, String checkout) {
+        requireNonNull(dispatcher)
+                .start(new GatewayCall(
+                        new OperationRef(kind, checkout, "s", 1),
+                        GatewayNumber.BY_HASH,
+                        0,
+                        5,
+                        "USD",
+                        "op",
+                        GatewayCall.PLAIN));
     }
 
     @ParameterizedTest
@@ -237,6 +244,20 @@ class GatewaySchedulerTest {
         hasLease = true;
         loop.runTimers();
         assertThat(sent).hasSize(1000);
+    }
+
+    @Test
+    void aSilentGatewayHasOnlyFirstCopiesListenedToAndNoMoreOnceManyAreOverdue() {
+        List<Long> waitsMs = new ArrayList<>();
+        startCalls(List.of((_, timeoutMs, _) -> waitsMs.add(timeoutMs)));
+        assertThat(waitsMs).hasSize(1000).containsOnly(15_000L);
+
+        waitsMs.clear();
+        for (loop.nowMs = 0; loop.nowMs < 6000; loop.nowMs += 100) {
+            loop.runTimers();
+        }
+        start(OperationRef.Kind.CAPTURE, "another");
+        assertThat(waitsMs).hasSize(1001).filteredOn(ms -> ms != 5000).containsExactly(30_000L);
     }
 
     @Test

@@ -54,7 +54,7 @@ class HttpGatewayTest {
     }
 
     private GatewayResult send(Response answer) {
-        return ask(answer, (gateway, then) -> gateway.send(CALL, then));
+        return ask(answer, (gateway, then) -> gateway.send(CALL, 5000, then));
     }
 
     private GatewayResult read(String body) {

@@ -7,6 +7,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.admission.Contention;
 import pay.tessaly.simulation.admission.Flood;
 import pay.tessaly.simulation.admission.LongOutage;
+import pay.tessaly.simulation.admission.SlowAnswers;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
@@ -29,6 +30,8 @@ public final class AdmissionSuites {
                 listed("brownout-before-upgrade", Contention::brownout, 1, FeatureLevel.V0_4),
                 listed("lost-owner", Contention::lostOwner, 2),
                 listed("declared-rate", Contention::declaredRate, 2),
+                new Suites.Listed(
+                        new Suite("slow-answers", AdmissionSuites::shape, world -> List.of(new SlowAnswers(world))), 4),
                 new Suites.Listed(
                         new Suite("flood", time -> shape(time).withShards(8, 1), world -> List.of(new Flood(world))),
                         3),
