@@ -40,6 +40,7 @@ public final class ArchivedCluster {
     private final @Nullable BlockingStore secondStore;
     private final Names names;
     private final Names.Epoch epoch;
+    private volatile boolean needsHeads;
 
     private ArchivedCluster(BlockingStore store, @Nullable BlockingStore secondStore, Names names, Names.Epoch epoch) {
         this.secondStore = secondStore;
@@ -127,12 +128,53 @@ public final class ArchivedCluster {
     /** By run, the number of its last object, or -1 if it has none. */
     Map<Long, Long> logEnds(Collection<Long> runs) {
         Map<Long, CompletableFuture<Long>> searches = new TreeMap<>();
+        CompletableFuture<List<String>> heads = store.startList(epoch.heads());
         runs.forEach(run -> searches.put(
                 run,
-                store.startList(epoch.pages(run)).thenCompose(pages -> lastObjectIn(run, Names.numbersIn(pages)))));
+                store.startList(epoch.pages(run))
+                        .thenCompose(pages -> lastObjectIn(run, Names.numbersIn(pages)))
+                        .thenCombine(
+                                heads.thenCompose(listing -> mirrorsOf(run, listing)),
+                                (last, mirrors) -> mirrors.stream()
+                                        .mapToLong(LogObject::stored)
+                                        .reduce(last, Math::max))));
         Map<Long, Long> ends = new TreeMap<>();
         searches.forEach((run, search) -> ends.put(run, store.join(search)));
         return ends;
+    }
+
+    /** An object that has yet to be stored, or was lost as the newest, has its copy in a head. */
+    CompletableFuture<Optional<LogObject>> startFindInLog(LogObject.Name name) {
+        return store.startFind(name.in(epoch), LogObject::read)
+                .thenCompose(found -> found.isPresent()
+                        ? CompletableFuture.completedFuture(found)
+                        : store.startList(epoch.heads())
+                                .thenCompose(listing -> mirrorsOf(name.run(), listing))
+                                .thenApply(mirrors -> mirrors.stream()
+                                        .filter(head -> head.stored() == name.number())
+                                        .findFirst()));
+    }
+
+    private List<Optional<LogObject>> findInLog(Stream<LogObject.Name> objects) {
+        return objects.map(this::startFindInLog).toList().stream()
+                .map(store::join)
+                .toList();
+    }
+
+    /** The run's heads that have entries. */
+    private CompletableFuture<List<LogObject>> mirrorsOf(long run, List<String> listing) {
+        Optional<String> second = last(epoch.secondHeadsIn(listing).getOrDefault(run, List.of()));
+        return Stream.concat(Stream.of(epoch.head(run)), second.stream())
+                .map(name -> store.startFind(name, LogObject::read)
+                        .exceptionallyCompose(failure -> needsHeads
+                                ? CompletableFuture.failedFuture(failure)
+                                : CompletableFuture.completedFuture(Optional.empty()))
+                        .thenApply(head ->
+                                head.stream().filter(each -> !each.entries().isEmpty())))
+                .reduce(
+                        CompletableFuture.completedFuture(Stream.of()),
+                        (some, more) -> some.thenCombine(more, Stream::concat))
+                .thenApply(Stream::toList);
     }
 
     private CompletableFuture<Long> lastObjectIn(long run, List<Long> pages) {
@@ -150,11 +192,10 @@ public final class ArchivedCluster {
     }
 
     private Stream<LogObject> lastObjectsOf(List<Long> runs) {
-        List<String> last = logEnds(runs).entrySet().stream()
+        Stream<LogObject.Name> last = logEnds(runs).entrySet().stream()
                 .filter(end -> end.getValue() >= 0)
-                .map(end -> new LogObject.Name(end.getKey(), end.getValue()).in(epoch))
-                .toList();
-        return store.findAll(last, LogObject::read).stream().flatMap(Optional::stream);
+                .map(end -> new LogObject.Name(end.getKey(), end.getValue()));
+        return findInLog(last).stream().flatMap(Optional::stream);
     }
 
     /** What each node has noted as stored, apart from its log. */
@@ -175,8 +216,16 @@ public final class ArchivedCluster {
         return Names.numbersIn(store.list(epoch.heads()));
     }
 
+    /** A reading that must be complete fails on a head that is missing or can't be read. Any other goes without it. */
+    void needHeads(boolean isComplete) {
+        needsHeads = isComplete;
+        if (isComplete) {
+            requireHeads();
+        }
+    }
+
     /** A head is among the newest objects, so it may be lost with those that it tells of. */
-    void requireHeads() {
+    private void requireHeads() {
         List<Long> headless = new ArrayList<>(runs());
         headless.removeAll(runsWithHeads());
         for (long run : headless) {
@@ -188,13 +237,12 @@ public final class ArchivedCluster {
 
     /** Whether one is missing before this object, of those that were still under way when the log's last was made. */
     boolean hasHoleBefore(LogObject.Name object, long last) {
-        long sure = store.find(new LogObject.Name(object.run(), last).in(epoch), LogObject::read)
+        long sure = store.join(startFindInLog(new LogObject.Name(object.run(), last)))
                 .map(LogObject::stored)
                 .orElse(last);
-        List<String> unsure = LongStream.range(sure, Math.min(last, object.number()))
-                .mapToObj(number -> new LogObject.Name(object.run(), number).in(epoch))
-                .toList();
-        return store.findAll(unsure, LogObject::read).contains(Optional.empty());
+        return findInLog(LongStream.range(sure, Math.min(last, object.number()))
+                        .mapToObj(number -> new LogObject.Name(object.run(), number)))
+                .contains(Optional.empty());
     }
 
     /** Gives the segments that cover a stretch of a shard's history, in order. The first may start earlier. */

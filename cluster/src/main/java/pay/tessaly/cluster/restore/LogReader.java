@@ -26,8 +26,7 @@ final class LogReader {
 
     private void fetchAhead() {
         while (ahead.size() < window && next.number() + ahead.size() <= last) {
-            String name = new LogObject.Name(next.run(), next.number() + ahead.size()).in(cluster.epoch());
-            ahead.add(cluster.store().startFind(name, LogObject::read));
+            ahead.add(cluster.startFindInLog(new LogObject.Name(next.run(), next.number() + ahead.size())));
         }
     }
 

@@ -89,9 +89,7 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
      * @param mayBeRunning if so, the log may name a placement that was stored after this replay's
      */
     public Start newestStart(boolean isComplete, boolean mayBeRunning) {
-        if (isComplete) {
-            cluster.requireHeads();
-        }
+        cluster.needHeads(isComplete);
         Map<Integer, Long> reliedOn = new HashMap<>();
         Stream.concat(isComplete ? cluster.heads() : Stream.empty(), cluster.lastObjects())
                 .forEach(last -> {

@@ -23,7 +23,7 @@ import java.util.stream.Stream;
  * CLUSTER/epochs/EPOCH/base/SHARD/ENTRY-N-RUN  {@link Base}
  * CLUSTER/epochs/EPOCH/log/RUN/PAGE/N          {@link LogObject}
  * CLUSTER/epochs/EPOCH/cut/ENTRIES-TIME        {@link StoredCut}
- * CLUSTER/epochs/EPOCH/head/RUN                {@link LogObject} with no entries: how far the run has come
+ * CLUSTER/epochs/EPOCH/head/RUN                {@link LogObject}: how far the run has come, and any entries of its next object
  * CLUSTER/epochs/EPOCH/head/RUN-N              the same, while a late copy may put that one back
  * CLUSTER/epochs/EPOCH/copied/SHARD/FROM-TO    empty: a new archive has written that segment itself
  * CLUSTER/epochs/EPOCH/elsewhere               {@link Mark}: this epoch has come on in another store

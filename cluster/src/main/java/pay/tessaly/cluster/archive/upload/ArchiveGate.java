@@ -235,6 +235,13 @@ public final class ArchiveGate implements Gate {
             task.run();
         } else if (!ended) {
             tasks.add(entry, task);
+            hurry(entry);
+        }
+    }
+
+    private void hurry(long entry) {
+        if (uploader != null) {
+            uploader.hurry(Math.max(entry, shutAt));
         }
     }
 
@@ -272,6 +279,7 @@ public final class ArchiveGate implements Gate {
             reply.accept(READ_REFUSED);
         } else {
             bookmarks.add(applied, new Asked(bookmark, reply, loop.nowMs()));
+            hurry(applied);
             bookmarks.release(archived, this::answer);
         }
     }
@@ -367,6 +375,7 @@ public final class ArchiveGate implements Gate {
                 giveUp();
             } else {
                 answers.add(restsOnEntry, new Held(this, answer, loop.nowMs()));
+                hurry(restsOnEntry);
             }
         }
 

@@ -11,8 +11,8 @@ import pay.tessaly.cluster.archive.layout.Names;
 import pay.tessaly.cluster.host.Loop;
 
 /**
- * Keeps one object that says what a node has stored. Nothing is confirmed before the head tells of it, so a store that loses any
- * objects which matter either falls short of a head, or lacks one. It runs on the first reactor.
+ * Keeps one object that says what a node has stored. Nothing is confirmed before the head tells of it or has a copy of it, so a store
+ * that has lost what matters either falls short of a head, or lacks one. It runs on the first reactor.
  *
  * <p>A copy of an earlier write may land late, and put the head back. While that can happen, each head is also stored under a second
  * name, to which no such copy is on its way.

@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.archive.layout.LogObject;
 import pay.tessaly.cluster.archive.layout.Names;
@@ -18,6 +20,10 @@ import pay.tessaly.cluster.store.LogPosition;
 /**
  * Gathers the entries of all shards that a node leads into one series of objects, so that the count of writes doesn't
  * grow with the shards. Uploads overlap, but count only in order. It runs on the first reactor.
+ *
+ * <p>Nothing is confirmed before the {@link Head} tells of it. So that this takes one write's time and not two, an object that starts
+ * alone is <b>mirrored</b>: every head has a copy of its entries until it is stored, and tells of them from then on. A restore takes
+ * whichever of the two it finds. Small objects therefore wait until they can start alone, and until somebody waits for one of their entries.
  */
 final class LogUploader {
     /**
@@ -36,19 +42,40 @@ final class LogUploader {
     private static final long BUCKET_INTERVAL_MS = 50;
 
     private static final long FOLDER_INTERVAL_MS = 5;
+
+    /** In a synchronous archive, an entry that nobody waits for may wait this long for one that somebody does. */
+    private static final long UNHURRIED_MS = 500;
+
+    /** So many bytes start at once, beside any upload that is under way. */
+    private static final int LARGE_OBJECT_BYTES = 1 << 20;
+
     private static final long IDLE_MS = 700;
     private static final long NOT_WAITING = Long.MAX_VALUE;
 
+    /** What the cluster needs of the log just now. */
+    enum Mode {
+        /** No payment waits for it. */
+        TRAILING,
+        /** Payments wait, and an earlier release may restore it, which looks for no entries in a head. */
+        UNMIRRORED,
+        MIRRORED
+    }
+
     /** Is told, on this uploader's loop, that its entries are stored up to one. */
-    @FunctionalInterface
     interface Sender {
-        void onStored(long entry);
+        /** Whether a stored base leads to its entries, without which they don't count. */
+        boolean hasBase();
+
+        /** @param isInHead whether they count, and a stored head has them or tells of them */
+        void onStored(long entry, boolean isInHead);
     }
 
     private record Queued(LogObject.Entry entry, Sender sender) {}
 
     private static final class Upload {
-        final Map<Sender, Long> lastEntries = new LinkedHashMap<>();
+        final Map<Sender, LogObject.Entry> lastEntries = new LinkedHashMap<>();
+        final CompletableFuture<Boolean> isInHead = new CompletableFuture<>();
+        List<LogObject.Entry> mirrored = List.of();
         final List<Runnable> waiting = new ArrayList<>();
         final long startedMs;
         int bytes;
@@ -65,6 +92,7 @@ final class LogUploader {
     private final long intervalMs;
     private final long maxHeldBytes;
     private final long run;
+    private final Supplier<Mode> mode;
     private final Head head;
     private final ArrayDeque<Queued> queue = new ArrayDeque<>();
     private final ArrayDeque<Upload> uploads = new ArrayDeque<>();
@@ -75,14 +103,19 @@ final class LogUploader {
     private final List<Runnable> awaitingObject = new ArrayList<>();
     private final AtomicLong placement = new AtomicLong();
     private long lastWriteMs = Long.MIN_VALUE;
-    private boolean timerSet;
+    private long timerMs = NOT_WAITING;
+    private long queuedSinceMs;
+    private long queuedBytes;
+    private boolean isHurried;
 
-    LogUploader(Loop loop, StoreCalls calls, Names.Epoch epoch, ArchiveSetting setting, long run) {
+    LogUploader(Loop loop, StoreCalls calls, Names.Epoch epoch, ArchiveSetting setting, long run, Supplier<Mode> mode) {
+        this.mode = mode;
         this.loop = loop;
         this.calls = calls;
         this.epoch = epoch;
         this.run = run;
-        head = new Head(loop, calls, epoch, run, () -> objectOf(List.of()));
+        head = new Head(
+                loop, calls, epoch, run, () -> objectOf(uploads.isEmpty() ? List.of() : uploads.getFirst().mirrored));
         maxHeldBytes = MAX_HELD_SEGMENTS * setting.segmentBytes();
         String url = setting.url();
         intervalMs = url.contains("://") && !url.startsWith("file:") ? BUCKET_INTERVAL_MS : FOLDER_INTERVAL_MS;
@@ -115,7 +148,20 @@ final class LogUploader {
     void add(int shard, LogItem item, Sender sender) {
         heldBytes.addAndGet(bytesOf(item));
         loop.execute(() -> {
+            queuedSinceMs = queue.isEmpty() ? loop.nowMs() : queuedSinceMs;
+            queuedBytes += bytesOf(item);
             queue.add(new Queued(new LogObject.Entry(shard, item), sender));
+            startIfDue();
+        });
+    }
+
+    /** On the reactor that has added it. Somebody waits for this entry. */
+    void hurry(Sender sender, long entry) {
+        loop.execute(() -> {
+            isHurried = isHurried
+                    || queue.stream()
+                            .anyMatch(each -> each.sender.equals(sender)
+                                    && each.entry.item().position().index() <= entry);
             startIfDue();
         });
     }
@@ -136,7 +182,14 @@ final class LogUploader {
 
     /** On any reactor. Goes on, on this uploader's loop, once a stored head tells of all that is noted by now. */
     void renewHead(Runnable then) {
-        loop.execute(() -> head.renew(then));
+        loop.execute(() -> renewHeadAndGoOn(then));
+    }
+
+    private void renewHeadAndGoOn(Runnable then) {
+        head.renew(() -> {
+            then.run();
+            startIfDue();
+        });
     }
 
     private static int bytesOf(LogItem item) {
@@ -150,32 +203,37 @@ final class LogUploader {
     void probeIfIdle() {
         if (uploads.isEmpty() && head.writingSinceMs() == Head.NOT_WRITING && loop.nowMs() - IDLE_MS >= lastWriteMs) {
             lastWriteMs = loop.nowMs();
-            head.renew(this::startIfDue);
+            renewHeadAndGoOn(() -> {});
         }
     }
 
     /** No object comes before the first head, so a log without one shows a loss. */
     private void startIfDue() {
-        if (timerSet
-                || !head.exists()
-                || (queue.isEmpty() && awaitingObject.isEmpty())
-                || uploads.size() >= MAX_UPLOADS) {
+        if (!head.exists() || (queue.isEmpty() && awaitingObject.isEmpty()) || uploads.size() >= MAX_UPLOADS) {
             return;
         }
-        long nextStartMs = lastWriteMs + intervalMs;
-        if (loop.nowMs() >= nextStartMs) {
-            start();
+        Mode now = mode.get();
+        boolean mayWait = queuedBytes < LARGE_OBJECT_BYTES && awaitingObject.isEmpty();
+        if (mayWait && now == Mode.MIRRORED && (!uploads.isEmpty() || head.writingSinceMs() != Head.NOT_WRITING)) {
+            return;
+        }
+        boolean isUnhurried = mayWait && !isHurried && now != Mode.TRAILING;
+        long dueMs = Math.max(lastWriteMs + intervalMs, isUnhurried ? queuedSinceMs + UNHURRIED_MS : Long.MIN_VALUE);
+        if (loop.nowMs() >= dueMs) {
+            start(now == Mode.MIRRORED && uploads.isEmpty());
             startIfDue();
-        } else {
-            timerSet = true;
-            loop.schedule(nextStartMs - loop.nowMs(), () -> {
-                timerSet = false;
-                startIfDue();
+        } else if (dueMs < timerMs) {
+            timerMs = dueMs;
+            loop.schedule(dueMs - loop.nowMs(), () -> {
+                if (timerMs == dueMs) {
+                    timerMs = NOT_WAITING;
+                    startIfDue();
+                }
             });
         }
     }
 
-    private void start() {
+    private void start(boolean isMirrored) {
         Upload upload = new Upload(loop.nowMs());
         lastWriteMs = upload.startedMs;
         upload.waiting.addAll(awaitingObject);
@@ -184,9 +242,11 @@ final class LogUploader {
         while (!queue.isEmpty() && upload.bytes < MAX_OBJECT_BYTES) {
             Queued next = queue.remove();
             entries.add(next.entry);
-            upload.lastEntries.put(next.sender, next.entry.item().position().index());
+            upload.lastEntries.put(next.sender, next.entry);
             upload.bytes += bytesOf(next.entry.item());
         }
+        queuedBytes -= upload.bytes;
+        isHurried &= !queue.isEmpty();
         LogObject.Name name = next();
         Encoder content = new Encoder(upload.bytes);
         objectOf(entries).write(content);
@@ -194,6 +254,10 @@ final class LogUploader {
         uploads.add(upload);
         waitingSinceMs = uploads.getFirst().startedMs;
         calls.put(name.in(epoch), content.toBytes(), () -> finish(upload));
+        if (isMirrored && !entries.isEmpty()) {
+            upload.mirrored = entries;
+            renewHeadAndGoOn(() -> upload.isInHead.complete(true));
+        }
     }
 
     private LogObject objectOf(List<LogObject.Entry> entries) {
@@ -208,10 +272,21 @@ final class LogUploader {
         while (!uploads.isEmpty() && uploads.getFirst().isDone) {
             Upload first = uploads.remove();
             heldBytes.addAndGet(-first.bytes);
-            first.lastEntries.forEach(Sender::onStored);
+            first.lastEntries.forEach((sender, last) -> tell(sender, last, first));
             first.waiting.forEach(Runnable::run);
         }
         waitingSinceMs = uploads.isEmpty() ? NOT_WAITING : uploads.getFirst().startedMs;
         startIfDue();
+    }
+
+    /** A mirrored object's entries are counted here and now, since the next head no longer has their copy. */
+    private void tell(Sender sender, LogObject.Entry last, Upload stored) {
+        LogPosition position = last.item().position();
+        if (stored.mirrored.isEmpty() || !sender.hasBase()) {
+            sender.onStored(position.index(), false);
+        } else {
+            noteCounted(last.shard(), position);
+            var _ = stored.isInHead.thenRun(() -> sender.onStored(position.index(), true));
+        }
     }
 }

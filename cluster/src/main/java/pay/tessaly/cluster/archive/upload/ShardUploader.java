@@ -35,7 +35,7 @@ public final class ShardUploader implements Uploader {
         long reaches;
 
         /** The last that is stored. */
-        Base.@Nullable Name base;
+        volatile Base.@Nullable Name base;
 
         Chain(long baseEntry) {
             start = baseEntry;
@@ -43,10 +43,19 @@ public final class ShardUploader implements Uploader {
         }
 
         @Override
-        public void onStored(long entry) {
+        public boolean hasBase() {
+            return base != null;
+        }
+
+        @Override
+        public void onStored(long entry, boolean isInHead) {
             loop.execute(() -> {
-                reaches = entry;
-                count();
+                reaches = Math.max(reaches, entry);
+                if (isInHead) {
+                    pass(entry);
+                } else {
+                    count();
+                }
             });
         }
 
@@ -54,11 +63,13 @@ public final class ShardUploader implements Uploader {
             if (base != null && reaches > archived) {
                 long stored = reaches;
                 uplink.log.noteCounted(shard, new LogPosition(raftTerm, stored));
-                uplink.onceInHead(loop, () -> {
-                    archived = Math.max(archived, stored);
-                    term.onStored().run();
-                });
+                uplink.onceInHead(loop, () -> pass(stored));
             }
+        }
+
+        private void pass(long entry) {
+            archived = Math.max(archived, entry);
+            term.onStored().run();
         }
     }
 
@@ -78,6 +89,7 @@ public final class ShardUploader implements Uploader {
     private long segmentsEnd = UNKNOWN;
 
     private long archived = NOTHING;
+    private long hurried = NOTHING;
     private long nextBaseMs;
     private boolean busy;
     private @Nullable HistoryScrub spareScrub;
@@ -105,6 +117,14 @@ public final class ShardUploader implements Uploader {
             chain = null;
         } else if (chain != null) {
             uplink.log.add(shard, item, chain);
+        }
+    }
+
+    @Override
+    public void hurry(long entry) {
+        if (chain != null && entry > hurried) {
+            hurried = entry;
+            uplink.log.hurry(chain, entry);
         }
     }
 

@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.archive.layout.Names;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
@@ -76,10 +77,19 @@ public final class Uplink {
         names = new Names(setting.clusterId());
         epoch = names.epoch(setting.epoch());
         lease = new Lease(first.loop(), stores.apply(setting.url()), names, setting.url(), failures::note);
-        log = new LogUploader(first.loop(), calls(first.loop(), () -> true), epoch, setting, run);
+        log = new LogUploader(first.loop(), calls(first.loop(), () -> true), epoch, setting, run, this::logMode);
         placements = new PlacementWatch(calls(first.loop(), () -> true), epoch);
         cuts = new CutWatch(first.loop(), calls(first.loop(), () -> true), epoch);
         watch = new LogWatch(first.loop(), calls(first.loop(), () -> true), epoch, this::noteLoss);
+    }
+
+    private LogUploader.Mode logMode() {
+        if (!setting.stage().waits()) {
+            return LogUploader.Mode.TRAILING;
+        }
+        return first.view().newest().featureLevel().atLeast(FeatureLevel.V0_7)
+                ? LogUploader.Mode.MIRRORED
+                : LogUploader.Mode.UNMIRRORED;
     }
 
     void start() {

@@ -9,6 +9,9 @@ sealed interface Uploader permits ShardUploader, PlacementUploader {
     /** Takes an entry that has committed. It may have yet to be applied, so nothing reads the state in this call. */
     void add(LogItem item);
 
+    /** Somebody waits for this entry, which it has taken. */
+    default void hurry(long entry) {}
+
     /** Called about ten times a second. */
     void tick();
 
