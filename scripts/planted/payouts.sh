@@ -5,3 +5,9 @@
 plant payout-goes-by-hash two-gateways payout/Payout 'elsewhere.gateways() > 0' false
 plant payout-takes-anothers-money two-gateways journal/GatewayChoice 'place == home && funds.applyAsLong(place) >= amount' false
 plant run-never-divides two-gateways journal/GatewayChoice 'left == 0 ?' 'left == 0 && draws.size() == 1 ?'
+
+# Allowances.
+plant spend-without-a-loan contested-funds journal/GatewayChoice 'lacking.amount() > 0' false
+plant lender-keeps-its-loan contested-funds journal/Loans 'addToNet(currency, asked.place(), -more);' ''
+plant overdrafts-not-counted contested-funds journal/GatewayChoice ' - elsewhere.overdrawnAt(place)' ''
+plant loan-stays-undelivered contested-funds payouts/Allowances 'undelivered.isEmpty()' true

@@ -198,7 +198,7 @@ public final class Problem extends RuntimeException {
             case READ_AGAIN -> unavailable("other adjustments of tax are still being posted; send it again");
             case SPREAD_OVER_GATEWAYS ->
                 unavailable(
-                        "no single gateway holds this amount now; pay it in smaller parts, or by a payout run, which divides it");
+                        "no single gateway has this amount free now; send it again, or pay it in smaller parts or by a payout run, which divides it");
             case ALREADY_PAID -> throw new IllegalArgumentException("it needs its break");
             case WOULD_FAIL ->
                 unavailable(

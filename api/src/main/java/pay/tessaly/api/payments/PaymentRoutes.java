@@ -18,6 +18,7 @@ import pay.tessaly.api.Scope;
 import pay.tessaly.api.ThreeDSecureJson;
 import pay.tessaly.api.Valid;
 import pay.tessaly.api.Views;
+import pay.tessaly.backoffice.payouts.Allowances;
 import pay.tessaly.backoffice.payouts.FundsTicket;
 import pay.tessaly.backoffice.payouts.OtherHoldings;
 import pay.tessaly.base.FeatureLevel;
@@ -299,6 +300,15 @@ public final class PaymentRoutes {
         int shard =
                 exchange.placement().owner(ShardKinds.LEDGER, asked.seller()).id();
         call.write(asked, resent, write -> {
+            if (Allowances.apply(exchange.reactor().view().newest())) {
+                new Allowances(exchange.reactor(), shard, asked.currency())
+                        .provideFor(
+                                asked.seller(),
+                                asked.amount(),
+                                elsewhere -> exchange.run(
+                                        () -> write.accept(elsewhere == null ? asked : asked.beside(elsewhere, null))));
+                return;
+            }
             var ticket = new FundsTicket(exchange.reactor(), shard, asked.currency(), asked.amount());
             ticket.read(asked, withFunds -> {
                 exchange.run(() -> write.accept(withFunds == null ? withoutFunds(asked, exchange) : withFunds));

@@ -22,6 +22,8 @@ import pay.tessaly.money.saga.Reply;
 /**
  * A place in the home shard's queue, from before a reading of the gateways' funds until the paying shard's leader has the payouts
  * that rely on it. Of two shards that want the same money, the later therefore sees the other's payout, or its place.
+ *
+ * <p>It serves only while a cluster that is being upgraded is below V0_7. From then on, payouts go by {@link Allowances}.
  */
 public final class FundsTicket {
     private static final long POLL_MS = 20;
@@ -113,7 +115,7 @@ public final class FundsTicket {
 
     /** The shard chooses again when it applies the payout, and must then prefer no gateway that those ahead may empty. */
     private @Nullable Holdings unlessContested(Decoder own, Holdings elsewhere, long ahead) {
-        var choice = new GatewayChoice(Holdings.read(own), elsewhere, (int) own.number(), amount);
+        var choice = new GatewayChoice(Holdings.read(own), null, elsewhere, (int) own.number(), amount);
         int place = choice.fewestDraws().getFirst().place();
         if (choice.spareAt(place) < 0) {
             return elsewhere;

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
@@ -24,6 +25,7 @@ import pay.tessaly.money.finance.FinanceQuery.Subject;
 import pay.tessaly.money.finance.Progress;
 import pay.tessaly.money.finance.Run;
 import pay.tessaly.money.finance.Sweep;
+import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.GatewaySet;
 import pay.tessaly.money.saga.Reply;
@@ -47,6 +49,8 @@ public final class RunDriver {
     /** Asking whether a run is over takes a read of each ledger shard, so with many of them it is asked less often. */
     private static final long POLL_MS_PER_SHARD = 10;
 
+    private static final long SURVEY_EVERY_MS = 200;
+
     private final Reactor reactor;
     private final Leader leader;
     private final int shard;
@@ -57,8 +61,10 @@ public final class RunDriver {
     private int runsPolled;
     private long pollDueMs = Long.MIN_VALUE;
 
-    /** By run. */
+    /** By run. The first serves below V0_7, and the second from then on. */
     private final Map<String, RunFunds> funds = new HashMap<>();
+
+    private final Map<String, RunAllowance> allowances = new HashMap<>();
 
     private boolean stepping;
     private boolean asking;
@@ -123,7 +129,9 @@ public final class RunDriver {
                 .filter(each -> each.hasPayoutsToStart()
                         && !roster.payers(each.gateway()).isEmpty())
                 .toList();
-        funds.keySet().retainAll(due.stream().map(Sweep::run).toList());
+        List<String> runs = due.stream().map(Sweep::run).toList();
+        funds.keySet().retainAll(runs);
+        allowances.keySet().retainAll(runs);
         stepping = !ended && !due.isEmpty() && !finance.holds().stopAll();
         if (!stepping) {
             return;
@@ -141,7 +149,8 @@ public final class RunDriver {
     /** Returns whether it has proposed a step. */
     private boolean step(Sweep sweep, boolean isNext, GatewayRoster roster) {
         boolean chooses = choosesGateways() && !sweep.gateway().isRecorded();
-        boolean takesTurns = chooses && finance.waitsForGateways();
+        boolean hasAllowance = chooses && finance.gatewayFunds().hasAllowances();
+        boolean takesTurns = chooses && !hasAllowance && finance.waitsForGateways();
         int sideBySide = takesTurns ? 1 : shards().size();
         int most = Math.clamp(MAX_PAYOUTS_PER_S * STEP_MS / 1000 / sideBySide, 1, MAX_STEP_PAYOUTS);
         GatewaySet shut = finance.waitsForGateways() ? gate.shut(sweep.gateway()) : GatewaySet.NONE;
@@ -153,9 +162,12 @@ public final class RunDriver {
             return false;
         }
         RunFunds others = funds.computeIfAbsent(sweep.run(), _ -> new RunFunds(reactor, shard));
-        RunFunds.Reading read = chooses
-                ? others.read(sweep, ready > 0, takesTurns, POLL_MS_PER_SHARD * shards().size())
-                : RunFunds.Reading.NEEDLESS;
+        RunFunds.Reading read = RunFunds.Reading.NEEDLESS;
+        if (hasAllowance) {
+            read = readAllowance(sweep);
+        } else if (chooses) {
+            read = others.read(sweep, ready > 0, takesTurns, POLL_MS_PER_SHARD * shards().size());
+        }
         if (read == null) {
             return false;
         }
@@ -172,6 +184,13 @@ public final class RunDriver {
             others.giveUp();
         }
         return granted > 0;
+    }
+
+    private RunFunds.@Nullable Reading readAllowance(Sweep sweep) {
+        Holdings elsewhere = allowances
+                .computeIfAbsent(sweep.run(), _ -> new RunAllowance(new Allowances(reactor, shard, sweep.currency())))
+                .read(sweep, Math.max(SURVEY_EVERY_MS, POLL_MS_PER_SHARD * shards().size()));
+        return elsewhere == null ? null : new RunFunds.Reading(elsewhere, true);
     }
 
     private boolean choosesGateways() {

@@ -14,6 +14,7 @@ import pay.tessaly.money.journal.Balances;
 import pay.tessaly.money.journal.GatewayFunds;
 import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Journal;
+import pay.tessaly.money.journal.Loans;
 import pay.tessaly.money.journal.Misplaced;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Reply;
@@ -89,6 +90,16 @@ public final class Finance implements Encodable {
                 gatewayFunds.move(all);
                 yield Verdict.OK;
             }
+            case FinanceCommand.Lend(long clusterId, String currency, Loans.Total asked) -> {
+                gatewayFunds.loans().enter(clusterId);
+                long total = gatewayFunds.lend(currency, asked);
+                yield Reply.of(out -> out.number(total));
+            }
+            case FinanceCommand.TakeLoans(long clusterId, String currency, List<Loans.Total> totals) -> {
+                gatewayFunds.loans().enter(clusterId);
+                totals.forEach(total -> gatewayFunds.loans().receive(currency, total));
+                yield Verdict.OK;
+            }
             case FinanceCommand.AddSchedule(String id, Schedule.Plan plan) -> schedules.add(id, plan, nowMs, effects);
             case FinanceCommand.StopSchedule(String id) -> schedules.stop(id, effects);
             case FinanceCommand.StartDueRuns() -> schedules.startDue(nowMs);
@@ -130,6 +141,9 @@ public final class Finance implements Encodable {
                     gatewayFunds.in(id).write(out);
                     out.number(gatewayFunds.homeOf(balances.find(query.seller(), id)));
                 });
+            case ALLOWANCE ->
+                Reply.of(gatewayFunds.tell(
+                        id, query.from(), balances.find(query.seller(), id), sweeps.partsOf(query.seller(), id)));
             case QUEUE, LEADER_TIME -> Verdict.NOT_FOUND;
             case GATEWAY_CLEARING -> Reply.of(gatewayFunds.postedIn(id));
             case SCHEDULE -> found(schedules.find(id));

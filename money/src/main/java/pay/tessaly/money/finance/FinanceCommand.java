@@ -12,6 +12,7 @@ import pay.tessaly.base.TaggedFields;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.GatewayFunds;
 import pay.tessaly.money.journal.Holdings;
+import pay.tessaly.money.journal.Loans;
 import pay.tessaly.money.journal.Misplaced;
 import pay.tessaly.money.saga.GatewaySet;
 import pay.tessaly.money.saga.Origin;
@@ -144,6 +145,22 @@ public sealed interface FinanceCommand extends Encodable {
         }
     }
 
+    /** Asks the shard to raise what it has lent to another, as far as its allowance goes. The reply is the total that it has lent. */
+    record Lend(long clusterId, String currency, Loans.Total asked) implements FinanceCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_7;
+        }
+    }
+
+    /** Totals that their lenders have committed. With none, it only makes the shard forget another cluster's {@link Loans}. */
+    record TakeLoans(long clusterId, String currency, List<Loans.Total> totals) implements FinanceCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_7;
+        }
+    }
+
     /** The shard is part of this restored cluster, so it may book payouts of a run that the run itself never starts. */
     record Restored(long clusterId) implements FinanceCommand {
         @Override
@@ -214,6 +231,10 @@ public sealed interface FinanceCommand extends Encodable {
                 plan.write(out.number(11).text(id));
             case Restored(long clusterId) -> out.number(30).number(clusterId);
             case CountRecovered(String run) -> out.number(31).text(run);
+            case Lend(long clusterId, String currency, Loans.Total asked) ->
+                asked.write(out.number(60).number(clusterId).text(currency));
+            case TakeLoans(long clusterId, String currency, List<Loans.Total> totals) ->
+                out.number(61).number(clusterId).text(currency).list(totals, Loans.Total::write);
             case StopSchedule(String id) -> out.number(12).text(id);
             case StartDueRuns() -> out.number(13);
             case Delivered(long number) -> out.number(14).number(number);
@@ -250,6 +271,8 @@ public sealed interface FinanceCommand extends Encodable {
             case 25 -> new MoveMisplaced(in.list(Misplaced::read));
             case 30 -> new Restored(in.number());
             case 31 -> new CountRecovered(in.text());
+            case 60 -> new Lend(in.number(), in.text(), Loans.Total.read(in));
+            case 61 -> new TakeLoans(in.number(), in.text(), in.list(Loans.Total::read));
             default -> throw MalformedException.unknown("finance command", tag);
         };
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.money.journal.ShardFunds;
 
 /** A question for {@link Finance}: one thing by its id, or a list. What doesn't apply is empty or 0. */
 public record FinanceQuery(Subject subject, String seller, String id, long from, int limit) implements Encodable {
@@ -36,7 +37,9 @@ public record FinanceQuery(Subject subject, String seller, String id, long from,
         /** Its holdings in the currency that is the id, and then the place of the seller's latest sale. Since V0_6. */
         FUNDS_FOR_SELLER,
         /** Its leader's {@link LeaderTime}. Since V0_6. */
-        LEADER_TIME;
+        LEADER_TIME,
+        /** See {@link FinanceQuery#allowance}. Since V0_7. */
+        ALLOWANCE;
 
         static final List<Subject> ALL = List.of(values());
 
@@ -63,6 +66,11 @@ public record FinanceQuery(Subject subject, String seller, String id, long from,
     /** Takes or keeps a place among the payouts that are choosing their gateways. An amount of 0 gives it up. */
     public static FinanceQuery queue(String ticket, String currency, long amount) {
         return new FinanceQuery(Subject.QUEUE, currency, ticket, amount, 0);
+    }
+
+    /** Asks for the shard's {@link ShardFunds}. The seller may be empty. */
+    public static FinanceQuery allowance(String seller, String currency, long clusterId) {
+        return new FinanceQuery(Subject.ALLOWANCE, seller, currency, clusterId, 0);
     }
 
     @Override

@@ -63,13 +63,18 @@ record Parts(Sweeps sweeps, Sweep sweep, String seller, Journal journal, Payer p
             cut(bar == null ? parts : parts.cutTo(List.of(), bar));
             return;
         }
+        Divided before = sweep.partsOf(seller);
         plan(null);
-        sweep.waiting.remove(seller);
         GatewayChoice choice = journal.gatewaysFor(seller, sweep.currency(), Draw.sum(parts.later()), step.elsewhere());
         List<Draw> draws = choice.allows(parts.later().getFirst()) ? parts.later() : choice.fewestDraws();
         if (Run.ofPayout(Run.payoutAfter(parts.payoutId())).isEmpty()) {
             draws = List.of(new Draw(draws.getFirst().gateway(), Draw.sum(draws)));
         }
+        if (sweep.isShort(seller, choice.shortfall(draws.subList(0, 1)))) {
+            plan(before);
+            return;
+        }
+        sweep.waiting.remove(seller);
         start(parts.at(parts.payoutId(), draws), step.shut(), nowMs, effects);
     }
 

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
@@ -59,6 +60,16 @@ public final class Sweep {
     /** Those of the pending sellers whose payouts the bank has. It follows from the payouts, and isn't saved. */
     final Set<String> withBank = new HashSet<>();
 
+    /**
+     * A payout that couldn't start, since the shard's allowance lacks money that its gateway has.
+     *
+     * @param number tells it from the same shortfall in an earlier step
+     */
+    public record Shortfall(long number, String seller, List<Draw> lacking) {}
+
+    /** The latest. It isn't saved, since any step finds it again. */
+    private @Nullable Shortfall shortfall;
+
     boolean canceled;
 
     /** In a restored shard: whether it has yet to count what the lost cluster paid under its ids. Since V0_7. */
@@ -83,6 +94,18 @@ public final class Sweep {
 
     public boolean hasRecoveredToCount() {
         return awaitsRecovered && !hasAccountsLeft();
+    }
+
+    public @Nullable Shortfall shortfall() {
+        return shortfall;
+    }
+
+    /** Returns whether the seller's payout lacks anything. */
+    boolean isShort(String seller, List<Draw> lacking) {
+        if (!lacking.isEmpty()) {
+            shortfall = new Shortfall(shortfall == null ? 0 : shortfall.number + 1, seller, lacking);
+        }
+        return !lacking.isEmpty();
     }
 
     public String run() {

@@ -37,7 +37,7 @@ public final class Sweeps implements Encodable {
     static final BigInteger MAX_PAYOUT = BigInteger.valueOf(Split.MAX_AMOUNT);
     private static final BigInteger MAX_LISTED = BigInteger.valueOf(Long.MAX_VALUE);
 
-    /** Shards choose the gateways of a run's payouts one after another, so that no two count on the same money. */
+    /** At V0_6, shards choose the gateways of a run's payouts one after another, so that no two count on the same money. */
     public enum Turn {
         /** It has yet to hear of the run, or to get through an earlier one. */
         BEHIND,
@@ -178,7 +178,11 @@ public final class Sweeps implements Encodable {
                 sweep.progress.examined == step.from() ? sweep.pending.size() + step.maxPayouts() - ready.size() : 0;
         for (int left = MAX_STEP_ACCOUNTS;
                 left > 0 && sweep.hasAccountsLeft() && sweep.pending.size() < mostPending; ) {
-            SellerAccounts next = accounts.get(sweep.progress.examined++);
+            SellerAccounts next = accounts.get(sweep.progress.examined);
+            if (sweep.isShort(next.seller(), shortfall(sweep, next, step.elsewhere()))) {
+                break;
+            }
+            sweep.progress.examined++;
             left -= next.costOfReading();
             examine(sweep, next, step, nowMs, effects);
         }
@@ -210,6 +214,22 @@ public final class Sweeps implements Encodable {
                         && payable.compareTo(BigInteger.valueOf(terms.minimum())) > 0
                 ? payable.min(MAX_PAYOUT).longValueExact()
                 : 0;
+    }
+
+    /** What the shard must borrow before it can pay these accounts. An earlier run's parts for the seller would be taken over. */
+    private List<Draw> shortfall(Sweep sweep, SellerAccounts accounts, Holdings elsewhere) {
+        if (sweep.gateway().isRecorded()
+                || elsewhere.gateways() == 0
+                || !journal.gatewayFunds().hasAllowances()) {
+            return List.of();
+        }
+        long amount = dueTo(accounts, sweep.terms);
+        if (amount == 0 || holds.stop(accounts.seller())) {
+            return List.of();
+        }
+        Holdings funds = elsewhere.freeing(partsOf(accounts.seller(), sweep.currency()));
+        GatewayChoice choice = journal.gatewaysFor(accounts.seller(), sweep.currency(), amount, funds);
+        return choice.shortfall(choice.fewestDraws());
     }
 
     private void examine(

@@ -5,15 +5,17 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.money.saga.GatewayNumber;
 
 /**
  * Which gateways pay an amount.
  *
+ * @param allowance what the shard may spend, with its {@link Loans}. It is null below V0_7, where the shard goes by its slice
  * @param elsewhere the other shards' slices as they lately were, with a number for every gateway
  * @param home the place of the seller's latest sale, or -1
  */
-public record GatewayChoice(Holdings own, Holdings elsewhere, int home, long amount) {
+public record GatewayChoice(Holdings own, @Nullable Holdings allowance, Holdings elsewhere, int home, long amount) {
     /** If all gateways together lack the amount, the richest is asked for it, as a single gateway would be. */
     public List<Draw> draws() {
         List<Draw> draws = within(this::uncontested);
@@ -34,6 +36,15 @@ public record GatewayChoice(Holdings own, Holdings elsewhere, int home, long amo
         return !elsewhere.retired().has(planned.place()) && total(planned.place()) >= planned.amount();
     }
 
+    /** By how much the allowance falls short of each draw that its gateway has the money for. None may be made unless this is empty. */
+    public List<Draw> shortfall(List<Draw> draws) {
+        return draws.stream()
+                .filter(each -> allowance != null && total(each.place()) >= each.amount())
+                .map(each -> new Draw(each.gateway(), each.amount() - uncontested(each.place())))
+                .filter(lacking -> lacking.amount() > 0)
+                .toList();
+    }
+
     /** What this gateway would have left. It is negative if it lacks the amount. */
     public long spareAt(int place) {
         return total(place) - amount;
@@ -41,11 +52,13 @@ public record GatewayChoice(Holdings own, Holdings elsewhere, int home, long amo
 
     /** What no other shard counts on, since it is left even if this one makes up for all that they have overdrawn. */
     private long uncontested(int place) {
-        return own.at(place) - elsewhere.overdrawnAt(place);
+        return (allowance == null ? own : allowance).at(place) - elsewhere.overdrawnAt(place);
     }
 
+    /** A loan may be of money that came after the other shards were read. */
     private long total(int place) {
-        return own.at(place) + elsewhere.at(place);
+        long read = own.at(place) + elsewhere.at(place);
+        return allowance == null ? read : Math.max(read, uncontested(place));
     }
 
     /** Empty if those funds aren't enough. */

@@ -42,6 +42,8 @@ public final class GatewayFunds implements Encodable {
 
     private boolean hasMovedMisplaced;
 
+    private final Loans loans = new Loans();
+
     private final Map<String, List<Totals>> posted = new TreeMap<>();
 
     /** How many an owner's hash chooses among. It is 0 until counting begins. From then on each entry counts as it is posted. */
@@ -231,7 +233,38 @@ public final class GatewayFunds implements Encodable {
     }
 
     GatewayChoice choice(SellerAccounts seller, long amount, Holdings elsewhere) {
-        return new GatewayChoice(in(seller.currency()), elsewhere, homeOf(seller), amount);
+        Holdings slice = in(seller.currency());
+        Holdings allowance = hasAllowances() ? loans.allowance(seller.currency(), slice) : null;
+        return new GatewayChoice(slice, allowance, elsewhere, homeOf(seller), amount);
+    }
+
+    public boolean hasAllowances() {
+        return level.atLeast(FeatureLevel.V0_7);
+    }
+
+    public Loans loans() {
+        return loans;
+    }
+
+    /** Returns the total that it has now lent to that shard. */
+    public long lend(String currency, Loans.Total asked) {
+        return loans.lend(
+                currency,
+                asked,
+                isKnown() ? loans.allowance(currency, in(currency)).at(asked.place()) : 0);
+    }
+
+    /** Its slice names no gateway until it is known, and the shard has allowances. */
+    public ShardFunds tell(String currency, long clusterId, @Nullable SellerAccounts seller, List<Draw> setAside) {
+        Holdings slice = isKnown() && hasAllowances() ? in(currency) : Holdings.NONE;
+        return new ShardFunds(
+                slice,
+                loans.allowance(currency, slice),
+                loans.areOfAnotherThan(clusterId),
+                loans.lentIn(currency),
+                loans.borrowedIn(currency),
+                homeOf(seller),
+                setAside);
     }
 
     /** See {@link GatewayChoice#home}. */
@@ -264,6 +297,9 @@ public final class GatewayFunds implements Encodable {
                 claims.write(out);
             }
         }
+        if (hasAllowances()) {
+            loans.write(out);
+        }
     }
 
     public void load(Decoder in) {
@@ -285,6 +321,9 @@ public final class GatewayFunds implements Encodable {
         if (level.atLeast(FeatureLevel.V0_6)) {
             hasMovedMisplaced = in.flag();
             claims = in.flag() ? Claims.read(in) : null;
+        }
+        if (hasAllowances()) {
+            loans.load(in);
         }
     }
 }

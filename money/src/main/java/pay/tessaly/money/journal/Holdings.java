@@ -61,6 +61,15 @@ public record Holdings(List<Long> byPlace, List<Long> overdrawn, GatewaySet reti
                 retired);
     }
 
+    /** For a payout that may take over these parts, which its own shard has set aside. */
+    public Holdings freeing(List<Draw> parts) {
+        Holdings freed = parts.stream()
+                .map(part -> NONE.plus(part.place(), part.amount()))
+                .reduce(NONE, Holdings::plus);
+        return plus(new Holdings(
+                freed.byPlace, freed.byPlace.stream().map(amount -> -amount).toList(), retired));
+    }
+
     /** As if other shards had drawn this much on each gateway but one. */
     public Holdings lessBeside(int spared, long amount) {
         List<Long> left = IntStream.range(0, gateways())

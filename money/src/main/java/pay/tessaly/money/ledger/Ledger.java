@@ -284,7 +284,7 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
         return save(asked, requireNonNull(begin(asked, nowMs, effects)), effects);
     }
 
-    /** Null if only several gateways together have the amount. */
+    /** Null if only several gateways together have the amount, or the shard's allowance lacks it. */
     private @Nullable Payout begin(LedgerCommand.PayOut asked, long nowMs, Effects effects) {
         Payout payout = create(asked, nowMs);
         Holdings elsewhere = finance.knowsGateways() ? fundsBeside(asked) : Holdings.NONE;
@@ -301,6 +301,9 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
     /** What a run has set aside for the same seller is this payout's to take. */
     private Holdings fundsBeside(LedgerCommand.PayOut asked) {
         Holdings funds = asked.elsewhere();
+        if (funds.gateways() > 0 && level.atLeast(FeatureLevel.V0_7)) {
+            return funds.freeing(finance.sweeps().partsOf(asked.seller(), asked.currency()));
+        }
         if (funds.gateways() > 0 && level.atLeast(FeatureLevel.V0_6)) {
             for (Draw part : finance.sweeps().partsOf(asked.seller(), asked.currency())) {
                 funds = funds.plus(part.place(), part.amount());

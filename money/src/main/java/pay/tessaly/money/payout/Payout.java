@@ -10,6 +10,7 @@ import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Draw;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.journal.GatewayChoice;
 import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.Split;
@@ -90,7 +91,7 @@ public final class Payout extends OneStepSaga {
      * The check and the reservation are one step on the shard that has the balance, so no two payouts share funds.
      *
      * @param elsewhere {@link Holdings#NONE} if there is no gateway to choose
-     * @return false, with nothing changed, if only several gateways together have the amount
+     * @return false, with nothing changed, if only several gateways together have the amount, or the shard's allowance lacks it
      */
     public boolean start(Journal journal, boolean onHold, Holdings elsewhere, Effects effects) {
         if (onHold) {
@@ -102,9 +103,9 @@ public final class Payout extends OneStepSaga {
             return true;
         }
         if (elsewhere.gateways() > 0) {
-            List<Draw> draws =
-                    journal.gatewaysFor(seller, currency, amount, elsewhere).fewestDraws();
-            if (draws.size() > 1) {
+            GatewayChoice choice = journal.gatewaysFor(seller, currency, amount, elsewhere);
+            List<Draw> draws = choice.fewestDraws();
+            if (draws.size() > 1 || !choice.shortfall(draws).isEmpty()) {
                 return false;
             }
             gateway = draws.getFirst().gateway();

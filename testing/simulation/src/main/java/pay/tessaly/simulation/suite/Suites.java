@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.suite;
 
+import pay.tessaly.simulation.finance.ContestedFunds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -108,6 +109,14 @@ public final class Suites {
                             "two-gateways",
                             time -> Shape.small(time).withShards(1, time.any(List.of(1, 2, 3))),
                             world -> List.of(new Faults(world), new ReplicasAgree(world), new TwoGateways(world)),
+                            FeatureLevel.LATEST,
+                            World::addGateway),
+                    20),
+            new Listed(
+                    new Suite(
+                            "contested-funds",
+                            time -> Shape.small(time).withShards(1, time.any(List.of(2, 3, 5))).withFaultyMs(30_000),
+                            world -> List.of(new ContestedFunds(world), new Faults(world), new ReplicasAgree(world)),
                             FeatureLevel.LATEST,
                             World::addGateway),
                     20),

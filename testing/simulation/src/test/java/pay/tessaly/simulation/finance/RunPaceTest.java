@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RunPaceTest {
     private static final int SELLERS = 4000;
@@ -18,7 +17,6 @@ class RunPaceTest {
     }
 
     @Test
-    @ExpectedToFail(value = "run-at-two-gateways-never-reaches-its-pace", withExceptions = AssertionError.class)
     void alsoIfItsNodesAreDistant() {
         expectARunToEndSoon(50);
     }
