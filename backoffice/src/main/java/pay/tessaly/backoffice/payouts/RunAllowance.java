@@ -46,7 +46,10 @@ final class RunAllowance {
                 endBorrowing(sweep, null);
             } else {
                 allowances.borrow(
-                        survey, shortfall.lacking(), shortSinceMs, () -> allowances.survey("", after -> endBorrowing(sweep, after)));
+                        survey,
+                        shortfall.lacking(),
+                        shortSinceMs,
+                        () -> allowances.survey("", after -> endBorrowing(sweep, after)));
             }
         });
     }

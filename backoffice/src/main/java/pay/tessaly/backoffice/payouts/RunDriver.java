@@ -172,8 +172,9 @@ public final class RunDriver {
             return false;
         }
         int underWay = finance.sweeps().open().stream()
-                .mapToInt(Sweep::payoutsUnderWay)
-                .sum();
+                        .mapToInt(Sweep::payoutsUnderWay)
+                        .sum()
+                - gate.awaitingOperator();
         int room = isNext && read.isOnTurn() ? Math.max(0, MAX_PAYOUTS_UNDER_WAY / sideBySide - underWay) : 0;
         int wanted = Math.min(most, ready + room);
         int granted = leader.holdsLease() ? gate.take(sweep.gateway(), shut, wanted) : 0;

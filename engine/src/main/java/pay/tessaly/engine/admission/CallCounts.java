@@ -50,11 +50,18 @@ public final class CallCounts implements Encodable {
     /** The time of day at which the oldest of the calls that were refused was opened. */
     private final long[] oldestMs = new long[LANES];
 
+    /** For the {@link RunLane}. They stay on their node. */
+    long runsOwed;
+
+    long runsServed;
+
     public CallCounts() {
         clear();
     }
 
     public void clear() {
+        runsOwed = 0;
+        runsServed = 0;
         Arrays.fill(cells, 0);
         Arrays.fill(oldestMs, Long.MAX_VALUE);
     }
@@ -65,6 +72,16 @@ public final class CallCounts implements Encodable {
 
     public void add(Count count, Priority lane, long amount) {
         cells[(STATES + count.ordinal()) * LANES + lane.ordinal()] += amount;
+    }
+
+    /** A run's payout takes a place in the runs' window. It counts as waiting meanwhile, since it has none among the single payouts. */
+    public void runPayoutOpened() {
+        runsOwed++;
+    }
+
+    public void runPayoutLeft(boolean wasServed) {
+        runsOwed--;
+        runsServed += wasServed ? 1 : 0;
     }
 
     public void refusedCallOf(Priority lane, long sinceMs) {

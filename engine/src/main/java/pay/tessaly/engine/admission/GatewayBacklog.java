@@ -10,7 +10,7 @@ import pay.tessaly.engine.admission.CallCounts.Count;
 /** The gateway calls that one node owes, and the pace at which the gateway has shown that it can settle them. */
 final class GatewayBacklog {
     /** What a gateway that has shown nothing yet is counted on for. Three nodes then count on about 100 calls a second. */
-    private static final double MIN_PACE_PER_S = 30;
+    static final double MIN_PACE_PER_S = 30;
 
     /** While calls go unanswered, the backlog is kept to what the gateway can do in this time once it is back. */
     private static final double MAX_OUTAGE_BACKLOG_S = 12;
@@ -110,6 +110,10 @@ final class GatewayBacklog {
         return sent.get(lane.ordinal()).perS();
     }
 
+    double settledPerS(Priority lane) {
+        return settled.get(lane.ordinal()).perS();
+    }
+
     double peakPerS() {
         return peakSettled.perS();
     }
@@ -170,7 +174,7 @@ final class GatewayBacklog {
         // In an outage no capture can show a pace, so that of any calls stands in.
         DecayingRate peak = isOut(lane) && takesNothing(lane) ? peakSettled : peakCaptured;
         double trusted = Math.max(firstCalls, lane == Priority.CAPTURE ? peak.perS() * withinS : 0);
-        double shown = settled.get(lane.ordinal()).perS() * withinS;
+        double shown = settledPerS(lane) * withinS;
         return Math.max(Math.min(trusted, MIN_PACE_PER_S * withinS), shown) - calls(lane, totals.get(ACTIVE, lane));
     }
 }

@@ -34,11 +34,8 @@ public final class GatewayBudget {
     /** How much of a rate may be saved up. Checkouts save a second of their share, since a refused shopper doesn't ask again. */
     private static final double BURST_S = 0.05;
 
-    /** A run can fill a small gateway before any limit shows. So it starts at the first rate, and gains on its own pace up to the second. */
-    private static final double RUN_FIRST_PER_S = 10;
-
-    private static final double RUN_STARTED_PER_S = 150;
-    private static final double RUN_GAIN = 1.5;
+    /** The most that runs have open of what a limit on payouts allows. The rest is for single payouts. */
+    private static final double RUN_SHARE = 0.75;
 
     /** The most of a declared rate that goes to requests which belong to no payment. Of a tiny one they get half while no payment waits, since proofs need one a second. */
     private static final double ASIDE_SHARE = 0.2;
@@ -60,12 +57,8 @@ public final class GatewayBudget {
     private final List<TokenBucket> shareTokens = Arrays.stream(Work.values())
             .map(work -> new TokenBucket(work == Work.CHECKOUT ? 1 : BURST_S))
             .toList();
-    private final TokenBucket runTokens = new TokenBucket(1);
+    private final RunLane runs = new RunLane();
     private final CrowdTrial trial = new CrowdTrial();
-    private final DecayingRate grantedToRuns = new DecayingRate(1000);
-
-    /** A run that chooses its gateways waits for its turns, and must not start anew after each wait. */
-    private final DecayingRate peakOfChoosingRuns = new DecayingRate(30_000);
 
     private Lease lease;
     private CallCounts unreported = new CallCounts();
@@ -177,6 +170,7 @@ public final class GatewayBudget {
         advance(nowMs);
         long openBefore = backlog.open();
         backlog.add(counts);
+        runs.add(counts);
         openOnNode.addAndGet(backlog.open() - openBefore);
         unreported.add(counts);
         Priority.ALL.forEach(lane -> spend(lane, counts.get(Count.OUT_OF_TURN, lane)));
@@ -226,7 +220,7 @@ public final class GatewayBudget {
     private double reading(Count count, Priority lane) {
         return switch (count) {
             case OPEN -> backlog.owed(lane);
-            case QUEUED -> backlog.calls(lane, queue.size(lane));
+            case QUEUED -> backlog.calls(lane, queue.size(lane)) + (lane == Priority.PAYOUT ? runs.reserved() : 0);
             case WANTED_PER_MINUTE ->
                 60 * (Math.max(0, backlog.sentPerS(lane) - (lease.isScarce() ? 1 : 0)) + 2 * queue.size(lane));
             case BUSY_NODES -> Math.min(1, reading(Count.WANTED_PER_MINUTE, lane) / 60);
@@ -277,12 +271,7 @@ public final class GatewayBudget {
             if (nowMs - RateController.LIFT_MS > heardMs && !lease.equals(declared.get())) {
                 adopt(declared.get());
             }
-            grantedToRuns.pass(elapsedMs);
-            peakOfChoosingRuns.pass(elapsedMs);
-            double payoutsPerS = Math.max(grantedToRuns.perS(), peakOfChoosingRuns.perS());
-            boolean hasStarted = lease.whole().isOn() || payoutsPerS >= RUN_STARTED_PER_S;
-            runTokens.setRate(hasStarted ? Double.POSITIVE_INFINITY : RUN_FIRST_PER_S + RUN_GAIN * payoutsPerS);
-            runTokens.refill(elapsedMs);
+            runs.pass(elapsedMs, lease.whole().isOn());
         }
     }
 
@@ -368,16 +357,12 @@ public final class GatewayBudget {
         return backlog.sentPerS(lane);
     }
 
-    /** @param isGuess they may all go elsewhere, so such counts don't add up, or they would stall the work whenever it changes gateways */
     private synchronized void countOn(Work work, int calls, double allPerS, boolean isGuess) {
         double here = allPerS < 1 ? calls : calls * Lease.part(sentPerS(work.lane), allPerS);
-        backlog.reserve(work.lane, isGuess ? Math.max(0, here - backlog.calls(work.lane, 0)) : here);
         if (work == Work.RUN) {
-            runTokens.take(calls);
-            grantedToRuns.add(calls);
-            if (isGuess) {
-                peakOfChoosingRuns.set(Math.max(peakOfChoosingRuns.perS(), grantedToRuns.perS()));
-            }
+            runs.countOn(calls, here, isGuess);
+        } else {
+            backlog.reserve(work.lane, here);
         }
     }
 
@@ -385,7 +370,6 @@ public final class GatewayBudget {
         advance(nowMs);
         double room = Math.min(
                 room(work, DEADLINE_SHARE * FINAL_WITHIN_MS / 1000).calls, roomAtPace(work, 2 * work.patienceS));
-        room = work == Work.RUN ? Math.min(room, runTokens.available()) : room;
         int granted = (int) Math.clamp(Math.ceil(Math.min(room, roomByRank(work))), 0, wanted);
         int ofShare =
                 (int) Math.clamp(Math.ceil(Math.min(room, work.share * capacityPerS() / peers(work.lane))), 0, wanted);
@@ -404,11 +388,13 @@ public final class GatewayBudget {
         int quarters = lane == Priority.AUTHORIZATION ? 4 : lane == Priority.PAYOUT ? 2 : 3;
         // A pace that was only seen counts for half: other nodes may be counting on it too, and it may fall.
         double ofLane = Math.max(MIN_OPEN_CALLS, lease.of(lane).capacityPerS() * (backlog.latencyS() + allowedS / 2));
+        double inLane = ofLane - inCluster(Count.OPEN, lane);
+        if (work == Work.RUN) {
+            inLane = Math.min(inLane, RUN_SHARE * ofLane) / peers(lane) - runs.open();
+        }
         return new Room(mostOpenCalls() / 4 * quarters - backlog.open(), Shortage.OPEN_CALLS)
                 .atMost(capacityPerS() * allowedS - queuedFrom(Priority.CAPTURE, lane), Shortage.RATE_LIMIT)
-                .atMost(
-                        isSlow(lane) ? ofLane - inCluster(Count.OPEN, lane) : Double.POSITIVE_INFINITY,
-                        Shortage.RATE_LIMIT)
+                .atMost(isSlow(lane) ? inLane : Double.POSITIVE_INFINITY, Shortage.RATE_LIMIT)
                 .atMost(backlog.roomInOutage(lane), Shortage.OUTAGE)
                 .atMost(roomAtPace(work, allowedS / 2), Shortage.PACE_NOT_SHOWN);
     }
@@ -416,6 +402,9 @@ public final class GatewayBudget {
     /** An authorization needs no slow start, since it can be left unsent. */
     private double roomAtPace(Work work, double waitS) {
         double yieldsS = lease.whole().isOn() ? work.lane.yieldsMs / 1000.0 : 0;
+        if (work == Work.RUN) {
+            return runs.room(backlog, waitS + yieldsS);
+        }
         return work.lane == Priority.AUTHORIZATION
                 ? Double.POSITIVE_INFINITY
                 : backlog.roomAtPace(work.lane, waitS + yieldsS, firstCalls(work));

@@ -66,6 +66,7 @@ public final class CallDispatcher {
     /** Those that it has started while an earlier leader's lease may run. That leader knows nothing of them. */
     private final Set<String> ownCheckouts = new HashSet<>();
 
+    private final Set<InFlightCall> runPayoutsAwaitingOperator = new HashSet<>();
     private final CaptureGatherer gatherer = new CaptureGatherer(this::commit);
     private BiConsumer<InFlightCall, String> onFirstHold = (_, _) -> {};
     private StrayCallbacks onStrayAuthorization = (_, _, _) -> {};
@@ -243,6 +244,9 @@ public final class CallDispatcher {
             if (ref.kind() == OperationRef.Kind.VOID) {
                 openVoids.computeIfPresent(ref.owner(), (_, count) -> count == 1 ? null : count - 1);
             }
+            if (ref.kind() == OperationRef.Kind.PAYOUT) {
+                runPayoutsAwaitingOperator.remove(inFlightCall);
+            }
             gatherer.release(inFlightCall);
             inFlightCall.end(true);
             if (!inFlightCall.earlyCaptures.isEmpty()) {
@@ -279,6 +283,16 @@ public final class CallDispatcher {
     @Nullable
     InFlightCall find(OperationRef ref) {
         return open.find(ref);
+    }
+
+    void awaitsOperator(InFlightCall call) {
+        if (call.isOfRun()) {
+            runPayoutsAwaitingOperator.add(call);
+        }
+    }
+
+    public int runPayoutsAwaitingOperator() {
+        return runPayoutsAwaitingOperator.size();
     }
 
     /** Those whose outcome isn't known yet. */

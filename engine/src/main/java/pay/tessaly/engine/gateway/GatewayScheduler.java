@@ -20,7 +20,6 @@ import pay.tessaly.engine.metrics.Meters;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.money.checkout.CheckoutSteps;
-import pay.tessaly.money.finance.Run;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 
@@ -263,6 +262,9 @@ public final class GatewayScheduler {
     void observe(InFlightCall inFlightCall, GatewayResult gatewayResult, long askedMs, boolean first) {
         long tookMs = Math.max(0, loop.recentMs() - askedMs);
         note(priorityOf(inFlightCall), gatewayResult, tookMs);
+        if (inFlightCall.hasRunsPlace) {
+            observeForRun(inFlightCall, gatewayResult);
+        }
         seen.authorized += inFlightCall.kind == OperationRef.Kind.AUTHORIZATION && gatewayResult.isOperation() ? 1 : 0;
         if (gatewayResult instanceof GatewayResult.Throttled(long retryAfterMs)) {
             refused(inFlightCall, retryAfterMs, first);
@@ -303,9 +305,27 @@ public final class GatewayScheduler {
     /** For a first copy's answer that comes after its timeout. The request has been counted, and only its time is news. */
     void observeLate(InFlightCall inFlightCall, GatewayResult gatewayResult) {
         if (gatewayResult.isOperation()) {
+            leaveRunsWindow(inFlightCall, true);
             heard(gatewayResult, loop.recentMs() - inFlightCall.firstAskedMs());
             seen.authorized += inFlightCall.kind == OperationRef.Kind.AUTHORIZATION ? 1 : 0;
             timeouts.answered(inFlightCall.kind, inFlightCall.firstAskedMs(), true);
+        }
+    }
+
+    /** An empty search doesn't show that its copy has left the adapter's queue. After a minute it counts as stuck, unless the gateway is out. */
+    private void observeForRun(InFlightCall inFlightCall, GatewayResult gatewayResult) {
+        boolean isStuck = !gatewayResult.isSilence()
+                && !(gatewayResult instanceof GatewayResult.Throttled)
+                && !mayBeQueuedThere(inFlightCall);
+        if (gatewayResult.isOperation() || (inFlightCall.isSending() && gatewayResult.isAnswer()) || isStuck) {
+            leaveRunsWindow(inFlightCall, gatewayResult.isOperation());
+        }
+    }
+
+    private void leaveRunsWindow(InFlightCall inFlightCall, boolean wasServed) {
+        if (inFlightCall.hasRunsPlace) {
+            inFlightCall.hasRunsPlace = false;
+            counts().runPayoutLeft(wasServed);
         }
     }
 
@@ -323,11 +343,10 @@ public final class GatewayScheduler {
         }
     }
 
-    /** A call that a later one has overtaken is only slow, and is in no queue. A run has no minute to keep, and isn't held back for one. */
+    /** A call that a later one has overtaken is only slow, and is in no queue. A run's has its place in the runs' window. */
     private boolean mayBeInLine(InFlightCall inFlightCall) {
         return mayBeQueuedThere(inFlightCall)
-                && (inFlightCall.kind != OperationRef.Kind.PAYOUT
-                        || Run.ofPayout(inFlightCall.ref().part()).isEmpty())
+                && !inFlightCall.isOfRun()
                 && servedUpToMs[inFlightCall.kind.ordinal()]
                         < loop.nowMs() - (loop.wallMs() - inFlightCall.call().sinceMs()) + SAME_BURST_MS;
     }
@@ -419,7 +438,7 @@ public final class GatewayScheduler {
     }
 
     private void move(InFlightCall inFlightCall, State to) {
-        if (!inFlightCall.isOver()) {
+        if (!inFlightCall.isOver() && (to == State.WAITING || !inFlightCall.isOfRun())) {
             counts.add(inFlightCall.state, serviceOf(inFlightCall), -1);
             counts.add(to, serviceOf(inFlightCall), 1);
             inFlightCall.state = to;
@@ -433,6 +452,10 @@ public final class GatewayScheduler {
         counts.add(State.ACTIVE, serviceOf(inFlightCall), 1);
         if (inFlightCall.isOnlyPolled() || isRepeatedUndoing(inFlightCall)) {
             move(inFlightCall, State.WAITING);
+        } else if (inFlightCall.isOfRun()) {
+            move(inFlightCall, State.WAITING);
+            inFlightCall.hasRunsPlace = true;
+            counts.runPayoutOpened();
         }
     }
 
@@ -462,6 +485,7 @@ public final class GatewayScheduler {
 
     void closed(InFlightCall inFlightCall, boolean settled, boolean wasUnknown) {
         open--;
+        leaveRunsWindow(inFlightCall, settled);
         failingUndoings -= isFailingUndoing(inFlightCall) ? 1 : 0;
         counts().add(Count.SETTLED, serviceOf(inFlightCall), settled ? 1 : 0);
         counts.add(inFlightCall.state, serviceOf(inFlightCall), -1);

@@ -10,6 +10,7 @@ import pay.tessaly.engine.gateway.CallInDoubt.Next;
 import pay.tessaly.engine.gateway.CallProgress.Activity;
 import pay.tessaly.engine.gateway.CallProgress.Doubt;
 import pay.tessaly.engine.metrics.Meters.CallResult;
+import pay.tessaly.money.finance.Run;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
@@ -43,6 +44,9 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     InFlightCall newer;
 
     CallCounts.State state = CallCounts.State.ACTIVE;
+
+    /** Whether it is a run's payout that has a place in the runs' window. */
+    boolean hasRunsPlace;
 
     /** Null until something has gone wrong, unless another may have used the key. */
     private @Nullable CallInDoubt doubt;
@@ -397,6 +401,10 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         return activity == Activity.SENDING;
     }
 
+    boolean isOfRun() {
+        return kind == OperationRef.Kind.PAYOUT && !Run.ofPayout(ref().part()).isEmpty();
+    }
+
     boolean givesMoney() {
         return CallSafety.movesMoney(kind) && kind != OperationRef.Kind.CAPTURE;
     }
@@ -484,6 +492,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         if (!over) {
             if (doubt != null && doubt.safety().awaitsOperator() && pending == null) {
                 dispatcher.longProofs().saveWaitForOperator(ref());
+                dispatcher.awaitsOperator(this);
             }
             dispatcher.gatherer().release(this);
             long pauseMs = RetrySchedule.pauseMs(pauses++, dispatcher.loop().random());

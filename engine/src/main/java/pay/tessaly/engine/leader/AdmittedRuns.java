@@ -4,12 +4,14 @@ import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.engine.admission.GatewayBudget;
 import pay.tessaly.engine.admission.ShardAdmission;
+import pay.tessaly.engine.gateway.CallDispatcher;
 import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.GatewaySet;
 
 /** A run goes at the pace of the slowest gateway that it may draw on now. */
-record AdmittedRuns(ShardContext context, LedgerScreen screen, ShardAdmission admission) implements RunGate {
+record AdmittedRuns(ShardContext context, LedgerScreen screen, ShardAdmission admission, CallDispatcher dispatcher)
+        implements RunGate {
     @Override
     public GatewaySet shut(GatewayNumber named) {
         long nowMs = context.reactor().loop().nowMs();
@@ -26,6 +28,11 @@ record AdmittedRuns(ShardContext context, LedgerScreen screen, ShardAdmission ad
                 .map(place -> context.gateways().at(place).budget())
                 .toList();
         return budgets.isEmpty() ? 0 : admission.takeSpareForRun(budgets, screen.pauseOf("") == null ? wanted : 0);
+    }
+
+    @Override
+    public int awaitingOperator() {
+        return dispatcher.runPayoutsAwaitingOperator();
     }
 
     private Stream<Integer> payers(GatewayNumber named) {

@@ -46,7 +46,7 @@ public final class LedgerLeader extends SagaLeader {
         releases = new TimedReleases(context.reactor(), leader, ledger.pending());
         funds = new FundsDesk(context.reactor().loop(), leader, ledger.finance()::answer);
         screen = new LedgerScreen(context, ledger, calls, releases, funds);
-        duties = backOffice.start(leader, new AdmittedRuns(context, screen, admission));
+        duties = backOffice.start(leader, new AdmittedRuns(context, screen, admission, dispatcher));
         stopMeasuring = context.meters().watch(releases::measure);
         if (recovery != null) {
             recovery.searchForRuns(ledger, this::askHome);

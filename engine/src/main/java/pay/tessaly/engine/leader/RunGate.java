@@ -14,4 +14,7 @@ public interface RunGate {
 
     /** How many of these payouts may start now, at the gateways that aren't shut. It counts on them. */
     int take(GatewayNumber named, GatewaySet shut, int wanted);
+
+    /** How many of the runs' payouts only an operator can end. That may take days, so they don't count as under way. */
+    int awaitingOperator();
 }

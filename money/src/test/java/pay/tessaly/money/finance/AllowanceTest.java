@@ -15,6 +15,7 @@ import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Loans.Total;
 import pay.tessaly.money.journal.ShardFunds;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.ledger.Desk;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.GatewaySet;
@@ -85,7 +86,9 @@ class AllowanceTest {
     @Test
     void theRichestMakeUpForAnOverdraftAndThenLendInBulk() {
         var survey = new FundsSurvey(
-                new TreeMap<>(Map.of(1, having(10), 2, having(-300), 3, having(1000), 4, having(200))), 2, GatewaySet.NONE);
+                new TreeMap<>(Map.of(1, having(10), 2, having(-300), 3, having(1000), 4, having(200))),
+                2,
+                GatewaySet.NONE);
         List<Draw> shortfall = survey.shortfallOf(1, 50);
         assertThat(shortfall).containsExactly(new Draw(FIRST, 340));
         assertThat(survey.loansFor(1, shortfall.getFirst()))

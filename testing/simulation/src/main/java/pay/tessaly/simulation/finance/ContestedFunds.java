@@ -89,7 +89,8 @@ public final class ContestedFunds implements Scenario {
     public void audit() {
         List<Long> paid = world.gateways().stream()
                 .map(gateway -> gateway.operations().stream()
-                        .filter(made -> made.type() == OperationType.PAYOUT && made.status() == OperationStatus.SUCCEEDED)
+                        .filter(made ->
+                                made.type() == OperationType.PAYOUT && made.status() == OperationStatus.SUCCEEDED)
                         .mapToLong(OperationRecord::amount)
                         .sum())
                 .toList();

@@ -1,6 +1,5 @@
 package pay.tessaly.simulation.suite;
 
-import pay.tessaly.simulation.finance.ContestedFunds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -24,6 +23,7 @@ import pay.tessaly.simulation.fault.StaleLeader;
 import pay.tessaly.simulation.fault.Upgrade;
 import pay.tessaly.simulation.finance.AlikeGateways;
 import pay.tessaly.simulation.finance.ClosedPeriods;
+import pay.tessaly.simulation.finance.ContestedFunds;
 import pay.tessaly.simulation.finance.FinanceTeam;
 import pay.tessaly.simulation.finance.TwoGateways;
 import pay.tessaly.simulation.fuzz.BadPackets;
@@ -115,7 +115,9 @@ public final class Suites {
             new Listed(
                     new Suite(
                             "contested-funds",
-                            time -> Shape.small(time).withShards(1, time.any(List.of(2, 3, 5))).withFaultyMs(30_000),
+                            time -> Shape.small(time)
+                                    .withShards(1, time.any(List.of(2, 3, 5)))
+                                    .withFaultyMs(30_000),
                             world -> List.of(new ContestedFunds(world), new Faults(world), new ReplicasAgree(world)),
                             FeatureLevel.LATEST,
                             World::addGateway),

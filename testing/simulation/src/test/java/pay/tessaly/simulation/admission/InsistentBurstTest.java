@@ -66,7 +66,6 @@ class InsistentBurstTest extends ShopWorld {
     }
 
     @Test
-    @ExpectedToFail(value = "run-at-slow-bank-shuts-single-payouts-out", withExceptions = AssertionError.class)
     void singlePayoutsKeepAShareBesideARunAtSuchABank() {
         shop.creditSellers(6000);
         Predicate<Request> isPayout = request -> request.target().equals("/v1/payouts");
@@ -77,7 +76,6 @@ class InsistentBurstTest extends ShopWorld {
     }
 
     @Test
-    @ExpectedToFail(value = "run-shuts-others-out-of-a-small-gateway", withExceptions = AssertionError.class)
     void andAtAnAdapterThatQueuesPayouts() {
         shop.creditSellers(6000);
         Predicate<Request> isPayout = request -> request.target().equals("/v1/payouts");

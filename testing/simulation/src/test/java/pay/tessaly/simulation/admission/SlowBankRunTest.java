@@ -1,12 +1,17 @@
 package pay.tessaly.simulation.admission;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
 import pay.tessaly.simulation.world.Machine;
 import tools.jackson.databind.JsonNode;
 
@@ -34,6 +39,25 @@ class SlowBankRunTest extends ShopWorld {
         time.passMs(60_000);
         JsonNode run = world.client().get(RUN);
         assertThat(run.path("status").asString() + ' ' + run.at("/paid/count")).isEqualTo("completed " + SELLERS);
+    }
+
+    @Test
+    void andWhileMoreThanItsShareAwaitAnOperator() {
+        creditSellersOfOneShard();
+        Set<String> spoiled = new HashSet<>();
+        var storedError = new Response(500, Headers.JSON, "{\"code\": \"internal_error\"}".getBytes(UTF_8));
+        world.gateway().intercept(request -> {
+            String key = request.headers().get("idempotency-key");
+            if (key != null && spoiled.size() < 700) {
+                spoiled.add(key);
+            }
+            return spoiled.contains(key) ? storedError : null;
+        });
+        world.client().await("PUT", RUN, "{\"currency\": \"USD\"}");
+        time.passMs(60_000);
+
+        JsonNode run = world.client().get(RUN);
+        assertThat(run.at("/pending/count") + " and " + run.at("/paid/count")).isEqualTo("700 and 800");
     }
 
     private void creditSellersOfOneShard() {
