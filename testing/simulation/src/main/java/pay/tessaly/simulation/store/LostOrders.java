@@ -36,10 +36,11 @@ public final class LostOrders implements Scenario {
 
     /** Whatever the store has yet to write is lost too. */
     public static void loseAllWithTheirUploads(World world) {
-        Set<String> stored = Set.copyOf(world.store().objects().keySet());
+        Map<String, byte[]> stored = Map.copyOf(world.store().objects());
         world.machines().forEach(Machine::destroy);
         world.time().passMs(2000);
-        world.store().objects().keySet().retainAll(stored);
+        world.store().objects().keySet().retainAll(stored.keySet());
+        world.store().objects().putAll(stored);
         world.store().delay(1, 5);
     }
 

@@ -79,7 +79,7 @@ class ArchiveDrillTest {
         world.machines().forEach(Machine::destroy);
         fetched.forEach(name -> objects.put(name, new byte[0]));
         namesWith("/log/").stream()
-                .filter(name -> name.endsWith("00000001"))
+                .filter(name -> name.endsWith("00000001") && objects.containsKey(name.replaceAll("1$", "2")))
                 .forEach(name -> objects.put(name, new byte[0]));
         operator.start(operator.drill(), 3);
 

@@ -1,7 +1,6 @@
 package pay.tessaly.simulation.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.HashSet;
 import java.util.List;
@@ -35,7 +34,8 @@ class LateHeadTest extends ArchivedShop {
         landLate.run();
         objectsIn("/log/").stream().filter(name -> !before.contains(name)).forEach(store.objects()::remove);
 
-        assertThatThrownBy(() -> operator.takeOver(() -> {})).hasMessageContaining("is missing from the archive");
+        assertRestoresAll();
+        assertThat(shop.call("GET", "/v1/sellers/a/payout-holds/h", "").status()).isEqualTo(200);
     }
 
     @Test

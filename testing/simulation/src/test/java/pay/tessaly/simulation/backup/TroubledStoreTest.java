@@ -121,8 +121,35 @@ class TroubledStoreTest extends ArchivedShop {
     }
 
     @ParameterizedTest
-    @CsvSource({"true, false", "true, true", "false, false", "false, true"})
+    @CsvSource({"true, false", "true, true", "false, true"})
     void soIsThatOfTheVeryLastThatWasConfirmed(boolean isSetting, boolean losesHeads) {
+        loseTheVeryLast(isSetting, losesHeads);
+
+        assertThatThrownBy(() -> operator.takeOver(() -> {})).hasMessageContaining("is missing from the archive");
+    }
+
+    @Test
+    void unlessItsHeadHasACopy() {
+        loseTheVeryLast(false, false);
+
+        assertRestoresAll();
+        assertThat(once("GET", "/v1/sellers/a/payout-holds/h").status()).isEqualTo(200);
+    }
+
+    @Test
+    void aCheckoutWaitsForThreeWritesAndLeavesThreeObjects() {
+        store.delay(100, 100);
+        time.passMs(10_000);
+        int before = objectsIn("/log/").size();
+        long startMs = time.nowMs();
+
+        sell(10);
+
+        assertThat((time.nowMs() - startMs) / 10).isLessThan(400);
+        assertThat(objectsIn("/log/").size() - before).isLessThanOrEqualTo(32);
+    }
+
+    private void loseTheVeryLast(boolean isSetting, boolean losesHeads) {
         time.passMs(10_000);
         List<String> before = objectsIn("/");
         List<Reply> replies = new ArrayList<>();
@@ -138,8 +165,6 @@ class TroubledStoreTest extends ArchivedShop {
         time.passMs(15_000);
         assertThat(replies).singleElement().matches(Reply::isSuccess);
         store.objects().keySet().removeIf(name -> !before.contains(name) || (losesHeads && name.contains("/head/")));
-
-        assertThatThrownBy(() -> operator.takeOver(() -> {})).hasMessageContaining("is missing from the archive");
     }
 
     @ParameterizedTest
