@@ -31,13 +31,13 @@ public record FundsSurvey(SortedMap<Integer, ShardFunds> byShard, int gateways, 
                 .reduce(Holdings.zero(gateways).withRetired(retired), Holdings::plus);
     }
 
-    /** What the shard lacks for a single payout to the seller that it was asked about. No loan helps one that must be divided. */
+    /** What the shard lacks for a single payout to the seller that it was asked about. No loan helps one that must be divided, or is above the balance. */
     public List<Draw> shortfallOf(int shard, long amount) {
         ShardFunds own = at(shard);
         var choice = new GatewayChoice(
                 own.slice(), own.allowance(), beside(shard).freeing(own.setAside()), own.home(), amount);
         List<Draw> draws = choice.fewestDraws();
-        return draws.size() == 1 ? choice.shortfall(draws) : List.of();
+        return draws.size() == 1 && amount <= own.payable() ? choice.shortfall(draws) : List.of();
     }
 
     private ShardFunds at(int shard) {

@@ -264,7 +264,12 @@ public final class GatewayFunds implements Encodable {
                 loans.lentIn(currency),
                 loans.borrowedIn(currency),
                 homeOf(seller),
+                seller == null ? 0 : payableTo(seller),
                 setAside);
+    }
+
+    private static long payableTo(SellerAccounts seller) {
+        return seller.totals().balance(Account.PAYABLE).max(BigInteger.ZERO).min(BigInteger.valueOf(Long.MAX_VALUE)).longValueExact();
     }
 
     /** See {@link GatewayChoice#home}. */

@@ -11,6 +11,7 @@ import pay.tessaly.base.Encoder;
  * @param allowance its slice with its {@link Loans}
  * @param hasForeignLoans whether those were made in a cluster that this one was restored from
  * @param home see {@link GatewayChoice#home}, for the seller that was asked about
+ * @param payable that seller's balance, or 0 if it is less
  * @param setAside what runs have yet to pay that seller
  */
 public record ShardFunds(
@@ -20,6 +21,7 @@ public record ShardFunds(
         List<Loans.Total> lent,
         List<Loans.Total> borrowed,
         int home,
+        long payable,
         List<Draw> setAside)
         implements Encodable {
     @Override
@@ -30,6 +32,7 @@ public record ShardFunds(
                 .list(lent, Loans.Total::write)
                 .list(borrowed, Loans.Total::write)
                 .number(home)
+.number(payable)
                 .list(setAside, Draw::write);
     }
 
@@ -41,6 +44,7 @@ public record ShardFunds(
                 in.list(Loans.Total::read),
                 in.list(Loans.Total::read),
                 (int) in.number(),
+ in.number(),
                 in.list(Draw::read));
     }
 }

@@ -80,7 +80,7 @@ class AllowanceTest {
 
     private static ShardFunds having(long amount, Total... lent) {
         var held = new Holdings(List.of(amount));
-        return new ShardFunds(held, held, false, List.of(lent), List.of(), -1, List.of());
+        return new ShardFunds(held, held, false, List.of(lent), List.of(), -1, 50, List.of());
     }
 
     @Test
@@ -93,6 +93,7 @@ class AllowanceTest {
         assertThat(shortfall).containsExactly(new Draw(FIRST, 340));
         assertThat(survey.loansFor(1, shortfall.getFirst()))
                 .containsExactly(new Loan(3, 2, FIRST, 300), new Loan(3, 1, FIRST, 350));
+        assertThat(survey.shortfallOf(1, 51)).as("above the seller's balance").isEmpty();
         assertThat(survey.loansFor(1, new Draw(FIRST, 1201))).isEmpty();
     }
 
