@@ -30,6 +30,9 @@ public final class HttpSettlements implements Settlements {
 
     private static final long NO_FURTHER_TRY = Long.MAX_VALUE;
 
+    /** After a request is lost, the gateway counts as lossy until it has answered this many. */
+    private static final int ANSWERS_TO_RECOVER = 10;
+
     /** Runs a task after a delay, where the endpoint answers. */
     public interface Timer {
         void schedule(long delayMs, Runnable task);
@@ -47,6 +50,7 @@ public final class HttpSettlements implements Settlements {
 
     private BooleanSupplier isAwaited = () -> false;
 
+    private int answersToRecover;
     private long lagMs;
 
     /**
@@ -170,8 +174,13 @@ public final class HttpSettlements implements Settlements {
 
     /** @param waitedMs the sum of the pauses so far, or {@link #NO_FURTHER_TRY} */
     private void send(Request request, long waitedMs, Consumer<String> failed, Consumer<Response> then) {
-        Consumer<Consumer<Response>> copy = taker -> endpoint.send(request, TIMEOUT_MS, taker);
-        HedgedRequest.send(copy, timer, () -> throttled == 0 && isAwaited.getAsBoolean(), response -> {
+        Consumer<Consumer<Response>> copy = taker -> endpoint.send(request, TIMEOUT_MS, response -> {
+            answersToRecover = response.equals(Response.NO_ANSWER) ? ANSWERS_TO_RECOVER : Math.max(0, answersToRecover - 1);
+            taker.accept(response);
+        });
+        // The feed's end takes several requests in a row. In a brownout it would seldom be seen, and payouts in doubt wait for it.
+        boolean wouldLoseRead = waitedMs != NO_FURTHER_TRY && answersToRecover > 0;
+        HedgedRequest.send(copy, timer, () -> throttled == 0 && (wouldLoseRead || isAwaited.getAsBoolean()), response -> {
             if (response.status() == 200) {
                 lagMs = Watermark.lagMs(response.headers()).orElse(0);
                 then.accept(response);
