@@ -25,6 +25,21 @@ The prototype also let reads of balances through. They wait here, since a restor
 [The trailing archive's entry](trailing-archive.md#both-kinds-measured) has the figures for a folder. On 8 cores that the nodes shared with the load generator and the gateway, both sides of the comparison missed 100 ms at 5,000 a second: 106 ms without the archive, and 176 with it.
 The added time grows with the load on the reactors, likely because an entry crosses threads five times on its way to the store and back. That wasn't profiled. [The runs at 25,000 a second](trailing-archive.md) came later.
 
+## One write for each wait
+
+Release 0.6 wrote a log object and then [a head that tells of it](bugs/archive-tail-loss-is-unseen.md), so a checkout waited for six writes in a row.
+
+| Option | Verdict |
+| --- | --- |
+| Write a head beside the object, which only announces it | A restore couldn't tell a lost object from one that a crash kept from being written, and would refuse good archives |
+| Two copies of the object under new names, and the head in the background | A store that loses its newest objects loses both, and nothing shows it. That is the very fault that the head is for |
+| **The head has a copy of the newest object's entries** | Chosen. The head is overwritten, so it is there with the copy, or its absence is noticed. A restore mends the loss that 0.6 only reported |
+
+Heads are written one at a time, so a small object waits until it can start with one, which also batches them. An object that starts beside
+another, as happens beyond 1 MiB, goes the old way. The price is that the log's bytes are sent twice.
+
+Entries that nobody waits for, such as an authorization's outcome or an acknowledgement, now wait up to 500 ms for an object that somebody does wait for.
+
 ## A store that is down
 
 - **One rule refuses writes,** in the batcher, after 2 s. It covers repeats, adjustments and the outbox, which admission would have let through to be held.

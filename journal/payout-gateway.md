@@ -54,6 +54,6 @@ Two shards that read at the same moment can count on the same money.
 | A run divides within its shard's own slices before it borrows | Release 0.5. It [divided needlessly](bugs/run-divides-what-one-gateway-has.md), and requests [still overdrew](bugs/payouts-overdraw-a-gateway.md) |
 | One shard commits every reservation | Exact, at a commit on a second shard for each payout |
 | Each shard announces what it wants, and backs off if another does | No centre, but nobody need ever win |
-| **A queue in the home leader's memory** | Chosen. A payout waits only if those ahead may empty its gateway. A run's shards take turns, and each step queues |
+| **A queue in the home leader's memory** | Release 0.6, and since replaced by [allowances](allowances.md). A payout waits only if those ahead may empty its gateway. A run's shards take turns, and each step queues |
 
 A new leader's queue starts empty, so it [waits for the old places to lapse](bugs/payouts-overdraw-a-gateway.md). No option knows of a chargeback in the same second either. Only the gateway can check its balance, and when it declines, the books stay right.

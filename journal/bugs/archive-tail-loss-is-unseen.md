@@ -8,7 +8,7 @@
 
 | Form | Fix | Cost |
 | --- | --- | --- |
-| The newest objects are lost | Each node overwrites a head under another prefix, and confirms nothing until a stored head tells of it (`Head`). A restore that falls short of one is refused | Each wait for the store is two writes in a row, and there are up to twice as many writes |
+| The newest objects are lost | Each node overwrites a head under another prefix, and confirms nothing until a stored head tells of it (`Head`). A restore that falls short of one is refused | There are up to twice as many writes. In 0.6 each wait was two in a row, and [now they go side by side](../archive-gate.md#one-write-for-each-wait) |
 | The head is lost with them | A node stores a head before its first log object, and each object says so. A restore refuses a log without its head | Each start of a node leaves a small object, until the epoch ends |
 | The store goes back while the cluster runs | Each node lists its newest log objects, and its leaders store their shards anew if one is gone (`LogWatch`) | A listing every 2 s |
 | The store is put back from a copy or a snapshot | An idle node renews its head every second. Every `promote` names the newest one's time, and asks whether the cluster ended then. It still compares the feeds, and refuses a wrong answer that they expose | One more command in each take-over |

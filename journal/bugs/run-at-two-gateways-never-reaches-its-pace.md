@@ -1,6 +1,6 @@
 # run-at-two-gateways-never-reaches-its-pace
 
-**Found by** a model-run test on real processes. [The payouts' queue](payouts-overdraw-a-gateway.md) and the runs' slow start caused it, so 0.5 didn't have it. It is **open** for distant nodes.
+**Found by** a model-run test on real processes. [The payouts' queue](payouts-overdraw-a-gateway.md) and the runs' slow start caused it, so 0.5 didn't have it. **Fixed,** for distant nodes by [allowances](../allowances.md).
 
 **How it showed.** A run at two healthy gateways paid 6,000 sellers, beside three single payouts a second. Release 0.5 took 12 s with nodes 20 ms apart, and 17 s at 100 ms.
 
@@ -15,7 +15,7 @@
 
 **Cost.** A single payout that names no gateway can wait 300 ms longer beside such a run.
 
-**What is left.** The shards take turns, a step has [30 payouts](idle-gateway-slows-a-run.md) while one gateway gets none, and the next counts only once that one is committed. At 100 ms the run also waits for single payouts, a quarter of which got 503.
-A run that names its gateway took 9 s there. Left to try: let the shards sweep side by side while every gateway has plenty, and check each payout against only its own gateway's budget.
+**What 0.6.0 left.** The shards take turns, a step has [30 payouts](idle-gateway-slows-a-run.md) while one gateway gets none, and the next counts only once that one is committed. At 100 ms the run also waits for single payouts, a quarter of which got 503.
+A run that names its gateway took 9 s there.
 
-**Test.** `RunPaceTest`, which failed without these fixes. `alsoIfItsNodesAreDistant` is expected to fail.
+**Test.** `RunPaceTest`, which failed without these fixes.

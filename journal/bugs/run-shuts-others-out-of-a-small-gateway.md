@@ -1,6 +1,6 @@
 # run-shuts-others-out-of-a-small-gateway
 
-**Found by** a model-run test on real processes. It is **open**, and no fix was built. No money moves wrongly.
+**Found by** a model-run test on real processes. **Fixed.** No money moves wrongly.
 
 **How it shows.** A payout run should yield to all other work. It doesn't in these three cases.
 
@@ -12,6 +12,8 @@
 
 **Causes,** by reading. A run's call frees its place when it times out, though it is still in the adapter's queue, and the run takes each free place first. Under a declared rate, a run may fill the cap on open payouts that it shares with single ones.
 
-**Left to try.** Let a run's calls hold their places [as those of single payouts do](queued-refunds-outrun-the-slow-start.md), and keep part of the cap from runs. The first once [slowed runs at a bank that keeps payouts pending](slow-answer-then-pending-stops-payouts.md).
+**Fix.** A run's calls count in [a window of their own](run-at-slow-bank-shuts-single-payouts-out.md), and keep their places until the gateway has dealt with them.
+The window is the shown pace times the answers' time. That time includes the adapter's queue, so it counts only up to 5 s, or the queue would feed itself. With 10 s, checkouts behind a run still took over a minute.
+Under a limit on payouts, runs get three quarters of it.
 
-**Test.** `InsistentBurstTest.andAtAnAdapterThatQueuesPayouts` is expected to fail. The other two cases have none. We wrote one for the declared rate, and it didn't fail in the simulation.
+**Test.** In `InsistentBurstTest`, `andAtAnAdapterThatQueuesPayouts`, `andUnderADeclaredRateOfPayouts` and `checkoutsEndInTimeBesideARunAtAnAdapterThatQueuesAllCalls`.

@@ -14,4 +14,6 @@ its pauses grow by a hundredth of its age, up to ten minutes. It isn't demoted s
 must still be found within its minute. A poll's own pauses of 30 s were tried, and found an operation too late after a lagging
 search had caught up. So was the polls' queue, where an operator's word on one call waited over a minute behind the others.
 
-**Test.** `PayoutOutageTest.thoseThatAwaitAnOperatorLeaveASmallGatewayToNewOnes`.
+They also counted among the 24,000 that runs may have under way, so enough of them stopped every run. The leader now leaves them out.
+
+**Test.** `PayoutOutageTest.thoseThatAwaitAnOperatorLeaveASmallGatewayToNewOnes` and `SlowBankRunTest.andWhileMoreThanItsShareAwaitAnOperator`.

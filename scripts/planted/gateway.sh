@@ -4,7 +4,7 @@
 plant admit-every-capture capture-burst admission/ShardAdmission \
   'capture(hold, gateway, calls, hold.order().timeoutS() * 1000L)' null
 plant run-takes-all payout-run admission/ShardAdmission 'GatewayBudget.takeSpare(gateways, work, wanted, loop.nowMs())' wanted
-plant fixed-timeout slow-gateway gateway/CallTimeouts 'MAX_MS = 20_000' 'MAX_MS = 5000' 'PROOF_MS = 30_000' 'PROOF_MS = 5000'
+plant fixed-timeout slow-gateway gateway/CallTimeouts 'MAX_MS = 20_000' 'MAX_MS = 5000' 'LONGEST_MS = 30_000' 'LONGEST_MS = 5000'
 plant strays-are-a-limit stray-refusals admission/RateController 'wasVain ? vainCuts + 1 : 0' 0
 plant poll-without-end pending-payouts gateway/PollSchedule 'pendingAnswers <= PROMPT_POLLS' true 'ageMs / 2' 0L
 plant no-fsync faults store/Segments 'file.sync();' ''

@@ -14,7 +14,7 @@ final class RunLane {
     private static final double GAIN = 1.5;
 
     /** An adapter's queue is part of the answers' time, so a window that followed all of that would lengthen the queue for ever. */
-    private static final double MOST_LATENCY_S = 10;
+    private static final double MOST_LATENCY_S = 5;
 
     private final TokenBucket tokens = new TokenBucket(1);
     private final DecayingRate granted = new DecayingRate(1000);

@@ -175,28 +175,31 @@ public final class HttpSettlements implements Settlements {
     /** @param waitedMs the sum of the pauses so far, or {@link #NO_FURTHER_TRY} */
     private void send(Request request, long waitedMs, Consumer<String> failed, Consumer<Response> then) {
         Consumer<Consumer<Response>> copy = taker -> endpoint.send(request, TIMEOUT_MS, response -> {
-            answersToRecover = response.equals(Response.NO_ANSWER) ? ANSWERS_TO_RECOVER : Math.max(0, answersToRecover - 1);
+            answersToRecover =
+                    response.equals(Response.NO_ANSWER) ? ANSWERS_TO_RECOVER : Math.max(0, answersToRecover - 1);
             taker.accept(response);
         });
-        // The feed's end takes several requests in a row. In a brownout it would seldom be seen, and payouts in doubt wait for it.
+        // The feed's end takes several requests in a row. In a brownout it would seldom be seen, and payouts in doubt
+        // wait for it.
         boolean wouldLoseRead = waitedMs != NO_FURTHER_TRY && answersToRecover > 0;
-        HedgedRequest.send(copy, timer, () -> throttled == 0 && (wouldLoseRead || isAwaited.getAsBoolean()), response -> {
-            if (response.status() == 200) {
-                lagMs = Watermark.lagMs(response.headers()).orElse(0);
-                then.accept(response);
-            } else if (response.status() != 0
-                    && waitedMs < (response.status() == 429 ? RATE_LIMIT_PATIENCE_MS : LAST_PAUSE_MS)) {
-                long pauseMs = Math.min(waitedMs + FIRST_PAUSE_MS, LAST_PAUSE_MS);
-                int count = response.status() == 429 ? 1 : 0;
-                throttled += count;
-                timer.schedule(pauseMs, () -> {
-                    throttled -= count;
-                    send(request, waitedMs + pauseMs, failed, then);
+        HedgedRequest.send(
+                copy, timer, () -> throttled == 0 && (wouldLoseRead || isAwaited.getAsBoolean()), response -> {
+                    if (response.status() == 200) {
+                        lagMs = Watermark.lagMs(response.headers()).orElse(0);
+                        then.accept(response);
+                    } else if (response.status() != 0
+                            && waitedMs < (response.status() == 429 ? RATE_LIMIT_PATIENCE_MS : LAST_PAUSE_MS)) {
+                        long pauseMs = Math.min(waitedMs + FIRST_PAUSE_MS, LAST_PAUSE_MS);
+                        int count = response.status() == 429 ? 1 : 0;
+                        throttled += count;
+                        timer.schedule(pauseMs, () -> {
+                            throttled -= count;
+                            send(request, waitedMs + pauseMs, failed, then);
+                        });
+                    } else {
+                        failed.accept(response.status() == 0 ? "no answer" : "status " + response.status());
+                    }
                 });
-            } else {
-                failed.accept(response.status() == 0 ? "no answer" : "status " + response.status());
-            }
-        });
     }
 
     @Override

@@ -269,7 +269,11 @@ public final class GatewayFunds implements Encodable {
     }
 
     private static long payableTo(SellerAccounts seller) {
-        return seller.totals().balance(Account.PAYABLE).max(BigInteger.ZERO).min(BigInteger.valueOf(Long.MAX_VALUE)).longValueExact();
+        return seller.totals()
+                .balance(Account.PAYABLE)
+                .max(BigInteger.ZERO)
+                .min(BigInteger.valueOf(Long.MAX_VALUE))
+                .longValueExact();
     }
 
     /** See {@link GatewayChoice#home}. */

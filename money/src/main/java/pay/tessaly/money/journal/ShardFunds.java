@@ -32,7 +32,7 @@ public record ShardFunds(
                 .list(lent, Loans.Total::write)
                 .list(borrowed, Loans.Total::write)
                 .number(home)
-.number(payable)
+                .number(payable)
                 .list(setAside, Draw::write);
     }
 
@@ -44,7 +44,7 @@ public record ShardFunds(
                 in.list(Loans.Total::read),
                 in.list(Loans.Total::read),
                 (int) in.number(),
- in.number(),
+                in.number(),
                 in.list(Draw::read));
     }
 }

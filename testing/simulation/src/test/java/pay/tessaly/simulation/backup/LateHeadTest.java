@@ -35,7 +35,8 @@ class LateHeadTest extends ArchivedShop {
         objectsIn("/log/").stream().filter(name -> !before.contains(name)).forEach(store.objects()::remove);
 
         assertRestoresAll();
-        assertThat(shop.call("GET", "/v1/sellers/a/payout-holds/h", "").status()).isEqualTo(200);
+        assertThat(shop.call("GET", "/v1/sellers/a/payout-holds/h", "").status())
+                .isEqualTo(200);
     }
 
     @Test
