@@ -72,10 +72,9 @@ public record Scoring(
     }
 
     private List<HopFigures> hops() {
-        return Stream.concat(
-                        pass().windows().stream(),
-                        Stream.of(history.plan().workload().headline()))
-                .distinct()
+        List<Window> windows =
+                pass().windows().isEmpty() ? List.of(history.plan().workload().headline()) : pass().windows();
+        return windows.stream()
                 .map(window -> new HopFigures(window, outcomes.hopsUs(window)))
                 .filter(figures -> figures.checkouts() > 0)
                 .toList();
