@@ -17,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param holdExpiresAt when a manual checkout is voided unless it has been captured
  * @param holdInDoubt whether a restore may have lost its cancel, so that it must be confirmed before a capture
  * @param action what its shopper must do, while the status is {@code REQUIRES_ACTION}
+ * @param oneCapture whether its gateway allows only one capture for the order
  * @param refunded by refunds that have succeeded or are pending
  */
 public record Checkout(
@@ -36,7 +37,8 @@ public record Checkout(
         @JsonSetter(nulls = Nulls.AS_EMPTY) long chargedBack,
         @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> metadata,
         @Nullable Instant retryUntil,
-        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Attempt> attempts) {
+        @JsonSetter(nulls = Nulls.AS_EMPTY) List<Attempt> attempts,
+        @JsonSetter(nulls = Nulls.AS_EMPTY) boolean oneCapture) {
     public enum Status {
         PENDING,
         REQUIRES_ACTION,
@@ -102,5 +104,13 @@ public record Checkout(
         public boolean hasEnded() {
             return !status.equals("pending") && !status.equals("capturing");
         }
+    }
+
+    /** Whether this leg's capture is saved, and leaves only once the order's other legs are captured or canceled. */
+    public boolean awaitsOtherLegs(String seller) {
+        return oneCapture
+                && status == Status.AUTHORIZED
+                && leg(seller).status().equals("capturing")
+                && legs.stream().anyMatch(leg -> leg.status().equals("pending"));
     }
 }

@@ -138,10 +138,10 @@ public final class Connection implements AutoCloseable {
                 json,
                 Wait.untilFinal(wait.limit()),
                 Paths.path("&leg={}", seller),
-                answer -> Tessaly.JSON
-                        .treeToValue(answer, Checkout.class)
-                        .leg(seller)
-                        .hasEnded());
+                answer -> {
+                    Checkout shown = Tessaly.JSON.treeToValue(answer, Checkout.class);
+                    return shown.leg(seller).hasEnded() || shown.awaitsOtherLegs(seller);
+                });
     }
 
     /** @param subject more of each read's query */

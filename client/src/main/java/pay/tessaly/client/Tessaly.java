@@ -94,7 +94,7 @@ public final class Tessaly implements AutoCloseable {
         return call("POST", Paths.checkout(id), "/cancel", "", wait, Checkout.class);
     }
 
-    /** Captures one leg of a manual checkout. The wait ends with that leg, whatever the others do. */
+    /** Captures one leg of a manual checkout. The wait ends with that leg, or once it {@linkplain Checkout#awaitsOtherLegs awaits the others}. */
     public Checkout captureLeg(String checkout, String seller, LegTerms terms, Wait wait)
             throws TessalyException, InterruptedException {
         return JSON.treeToValue(

@@ -21,6 +21,7 @@ import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.Saga;
@@ -197,6 +198,7 @@ final class SagaCall<S extends Saga> {
         Reactor reactor = exchange.reactor();
         if (deadlineMs == NO_WAIT
                 || (leg == null ? until(saga) : leg).test(saga)
+                || awaitsOtherLegs(saga)
                 || reactor.loop().nowMs() >= deadlineMs) {
             show(saga);
             return;
@@ -227,6 +229,14 @@ final class SagaCall<S extends Saga> {
                         }));
     }
 
+    /** The capture of such a leg can't get further for days, so it is answered at once. A read may wait all the same. */
+    private boolean awaitsOtherLegs(S saga) {
+        return leg != null
+                && !exchange.isRead()
+                && saga instanceof Checkout checkout
+                && checkout.awaitsOtherLegs(checkout.order().legOf(leg.seller()));
+    }
+
     private void awaitAgain(S saga) {
         Loop loop = exchange.reactor().loop();
         loop.schedule(Math.clamp(deadlineMs - loop.nowMs(), 0, RETRY_MS), () -> exchange.run(() -> awaitFrom(saga)));
@@ -234,7 +244,7 @@ final class SagaCall<S extends Saga> {
 
     private void show(S saga) {
         exchange.json(
-                exchange.isRead() || (leg == null ? saga.isFinal() : leg.hasEndedIn(saga)) ? 200 : 202,
+                exchange.isRead() || (leg == null ? saga.isFinal() : leg.test(saga)) ? 200 : 202,
                 json -> view.accept(saga, json));
     }
 }

@@ -66,6 +66,13 @@ abstract class PaymentCommand extends RemoteCommand {
     final void expectLeg(JsonNode checkout, String seller, String wanted) {
         output.object(checkout);
         String status = legOf(checkout, seller).path("status").asString();
+        boolean awaitsOthers = checkout.has("one_capture")
+                && checkout.path("status").asString().equals("authorized")
+                && checkout.has("hold_expires_at");
+        if (status.equals("capturing") && awaitsOthers) {
+            // It is saved, and leaves with the order's last leg.
+            return;
+        }
         if (status.equals("capturing")) {
             throw CommandFailure.unsettled(
                     "the capture is saved, and still under way. Run the same command to wait more");

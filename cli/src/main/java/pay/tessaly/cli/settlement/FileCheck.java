@@ -26,7 +26,7 @@ import tools.jackson.databind.JsonNode;
 
 /** Compares a settlement file with the journal's postings to the clearing account, operation by operation. It books nothing. */
 public final class FileCheck {
-    private static final Pattern OWN_REFERENCE = Pattern.compile("[0-9a-z-]+:([cxrp]):([\\w.-]+):([\\w.-]+):[0-9]+");
+    private static final Pattern OWN_REFERENCE = Pattern.compile("[0-9a-z-]+:([cxrp]):([\\w.-]+):([\\w.-]*):[0-9]+");
 
     /** How the detail of an unknown row starts if the row's own type is a failure's. */
     private static final Pattern FAILURE_IN_DETAIL =

@@ -48,16 +48,11 @@ public sealed interface Query extends Encodable {
 
     record Find(String key, Until until, long holdMs) implements Query {}
 
-    /** Gives a checkout once this seller's leg has ended or waits for the order's other legs, or the time is up. */
+    /** Gives a checkout once this seller's leg has ended, or the time is up. */
     record AwaitLeg(String checkout, String seller, long holdMs) implements Query, Predicate<Saga> {
         @Override
         public boolean test(Saga saga) {
-            return hasEndedIn(saga)
-                    || (saga instanceof Checkout found
-                            && found.awaitsOtherLegs(found.order().legOf(seller)));
-        }
 
-        public boolean hasEndedIn(Saga saga) {
             return !(saga instanceof Checkout found)
                     || found.order().legOf(seller) < 0
                     || (found.hasEnded(found.order().legOf(seller)) && !found.hidesUndoing());

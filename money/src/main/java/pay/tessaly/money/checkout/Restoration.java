@@ -319,12 +319,25 @@ public final class Restoration implements Encodable {
                 && shard.refunding().mayFollowChargeback(checkout, asked, shard.context(0, Effects.NONE));
     }
 
-    private static int legOf(RestorationCommand.BookRefund shown, Checkout checkout) {
-        if (checkout.steps.oneCapture) {
-            RefundTerms.Place place = RefundTerms.placeIn(shown.terms());
-            int named = place != null && place.leg() < checkout.order().legCount()
+    /** A capture that legs share doesn't say whose its refund is. Its terms do, or else the refund that is saved or sent again. */
+    private int sharedLegOf(RestorationCommand.BookRefund shown, Checkout checkout) {
+        RefundTerms.Place place = RefundTerms.placeIn(shown.terms());
+        if (place != null) {
+            return place.leg() < checkout.order().legCount()
                     ? checkout.order().legsByName().get(place.leg())
                     : -1;
+        }
+        CheckoutCommand.AskRefund asked = shown.asked();
+        return checkout.order()
+                .legOf(
+                        shard.find(Saga.key(asked.checkout(), asked.id())) instanceof Refund known
+                                ? known.seller()
+                                : asked.seller());
+    }
+
+    private int legOf(RestorationCommand.BookRefund shown, Checkout checkout) {
+        if (checkout.steps.oneCapture) {
+            int named = sharedLegOf(shown, checkout);
             return named >= 0 && checkout.steps.capture(named).operation().equals(shown.capture()) ? named : -1;
         }
         int leg = checkout.order().legCount() - 1;

@@ -15,6 +15,8 @@ import pay.tessaly.money.checkout.LegDecisions;
 import pay.tessaly.money.checkout.LegShare;
 import pay.tessaly.money.checkout.LegTerms;
 import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.checkout.RestorationCommand;
 import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.saga.GatewayCall;
@@ -23,6 +25,7 @@ import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Outcome.Result;
 import pay.tessaly.money.saga.Requester;
+import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
 
 /** An order with one capture. Its leg a is for 3,000, b for 1,000, and a gift card pays all 500 of c. */
@@ -192,6 +195,19 @@ class OneCaptureTest {
         shop.apply(new CheckoutCommand.Settle(
                 new Outcome(shop.openCalls().getFirst().ref(), Result.SUCCEEDED, "hold", "", statedMs)));
         assertThat(shop.checkout().timesOutAtMs()).isEqualTo(createdMs + deadlineH * 3_600_000);
+    }
+
+    @Test
+    void aRestoredRefundThatIsStillOpenIsSettledByARowWithNoTerms() {
+        shop.settle(Kind.CAPTURE, "", Result.SUCCEEDED);
+        shop.apply(new CheckoutCommand.AskRefund("c", "r", "b", 300));
+        shop.failLate(Kind.REFUND, "r", 300);
+        shop.apply(RestorationCommand.BookRefund.ofRow(
+                new OperationRef(Kind.REFUND, "c", "r", 1), 300, "CAPTURE-", "REFUND-r"));
+        assertThat(balance("seller:b:payable")).isEqualTo(1000);
+        assertThat(shop.shard().find(Saga.key("c", "r")))
+                .isInstanceOfSatisfying(
+                        Refund.class, refund -> assertThat(refund.phase()).isEqualTo(Refund.Phase.SUCCEEDED));
     }
 
     private static CheckoutCommand division(long a, long b) {

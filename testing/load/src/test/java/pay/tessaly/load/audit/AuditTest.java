@@ -87,6 +87,17 @@ class AuditTest {
     }
 
     @Test
+    void aCaptureOfTheWholeOrderCountsForEveryLeg() throws Exception {
+        GatewayOperation ofLeg = sale.operations.stream()
+                .filter(each -> each.type() == OperationType.CAPTURE)
+                .findFirst()
+                .orElseThrow();
+        sale.operations.add(ofLeg.ofLeg("", sale.plan.total(COMPLETED)));
+
+        assertBroken(Promise.ONCE, Promise.CLEARING);
+    }
+
+    @Test
     void aRefusalIsNoFastSubmitAndACheckoutThatAFaultFoundOpenCounts() throws Exception {
         sale.history.refuse(NOT_YET_SENT);
         Window all = new Window(0, 1000, Map.of());

@@ -55,6 +55,24 @@ class OrderAuditTest {
         seen.see(shown("completed", "captured", 9), null, 40);
     }
 
+    /** The same story at a gateway with one capture, which waits for b's cancel at 21 and needs no void. */
+    private void withOneCapture() {
+        seen.leg(1).askedUs = 21;
+        seen.see(
+                new ShownOrder(
+                        "completed",
+                        9,
+                        null,
+                        Map.of(),
+                        null,
+                        true,
+                        shown("completed", "captured", 9).legs()),
+                null,
+                40);
+        operations.removeLast();
+        operations.set(1, operation(OperationType.CAPTURE, "", 400, 21));
+    }
+
     private static ShownOrder shown(String status, String legStatus, long version) {
         return new ShownOrder(
                 status,
@@ -96,6 +114,42 @@ class OrderAuditTest {
     @Test
     void aTrueStoryIsClean() {
         assertThat(audit()).isEmpty();
+    }
+
+    @Test
+    void soIsOneWithOneCapture() {
+        withOneCapture();
+        assertThat(audit()).isEmpty();
+    }
+
+    static Stream<Arguments> faultsOfOneCapture() {
+        return Stream.of(
+                fault("a second capture", Promise.ONCE, it -> it.operations.add(it.operations.get(1))),
+                fault(
+                        "the dropped leg too",
+                        Promise.ONCE,
+                        it -> it.operations.set(1, operation(OperationType.CAPTURE, "", 405, 21))),
+                fault(
+                        "a capture of one leg",
+                        Promise.ONCE,
+                        it -> it.operations.set(1, operation(OperationType.CAPTURE, "a", 400, 21))),
+                fault("a capture before the last decision", Promise.ONCE, it -> it.seen.leg(1).askedUs = 30),
+                fault(
+                        "a sale before the capture",
+                        Promise.ENTRIES,
+                        it -> it.operations.set(1, operation(OperationType.CAPTURE, "", 400, 25))),
+                fault(
+                        "a refund of nobody's",
+                        Promise.ONCE,
+                        it -> it.operations.add(operation(OperationType.REFUND, "", 100, 35))),
+                fault("no capture", Promise.MEANING, it -> it.operations.remove(1)));
+    }
+
+    @ParameterizedTest
+    @MethodSource("faultsOfOneCapture")
+    void findsEachFaultOfOneCapture(Promise promise, Consumer<OrderAuditTest> plant) {
+        withOneCapture();
+        findsEachFault(promise, plant);
     }
 
     static Stream<Arguments> faults() {

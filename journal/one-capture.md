@@ -1,0 +1,57 @@
+# One capture for an order
+
+## The problem
+
+Release 0.6.0 made one capture for each leg. Stripe and Adyen free the rest of an authorization at its first capture, so
+an order with two sellers was charged for one leg, refunded and compensated. An adapter that faked the legs charged the
+whole order at the first shipment, and booked every dispute on the first seller.
+
+## The plan of steps
+
+A **charge** is a capture and its reversal. Each leg has its own, or all legs share one. Rules about calls loop over
+charges and rules about entries over legs, so there is still one saga. The plan is one flag of the stored checkout, and
+the shared steps lie in the first leg's slots, so the usual checkout's bytes are unchanged.
+
+| Option | Why not. These were reasoned, and not built |
+| --- | --- |
+| A second saga | Compensation, restores, late facts and the views would each exist twice |
+| A step for each leg, all opened and settled together | Their attempts drift apart once one leg's reversal is waived |
+| One capture if any of the order's gateways needs it | The other gateways demand `metadata.seller`, so the plan must follow the gateway |
+
+The plan changes only with the gateway, at a failover or another card, when there is no hold and so no capture.
+
+An order now waits for its gateway's profile, and gets 429 after 2.5 s. That can only happen in a cluster that has never
+reached that gateway. The first version of this rule refused every order in the simulation, whose clusters mostly read no
+profile, and the suite `faults` passed with no checkout at all. A scripted suite showed it.
+
+## Disputes
+
+A dispute is divided by what each leg has left unrefunded, and the shares are saved with each leg's balance. Each leg then
+follows the old rules, so allocations and breaks needed no new ones. Any rest goes first to legs with a refund in flight,
+which it can still stop.
+
+Fixed weights, with each leg capped at what it has left, would not depend on the order of events. They were passed over
+because a leg that is mostly refunded would bear more than its part of what the shopper still paid.
+
+The order of events therefore matters after a restore, which usually books a lost dispute before a lost refund. A refund's
+terms at the gateway say how many disputes its capture had, and each share keeps its weight, so the later disputes are
+divided again. That is exact unless such a dispute is already won in part or allocated, or the refund was declined or
+failed. The total is right in every case, and finance can move a chargeback that is still whole.
+
+Shares stay where they are. So one leg can have an `over_refunded` break while another, whose refund later failed or whose
+dispute was won, has money left.
+
+## What a restore can't know
+
+A leg's decision makes no call until the last one. The capture then carries all of them, in base 36, so that fifty legs
+fit the protocol's ten values of 500 characters. Decisions that were lost before that are lost like a leg's cancel, and
+the hold is in doubt until its client confirms it.
+
+A checkout that is sent again gets the plan that its captures show, and otherwise that of the profile.
+
+## When a hold expires
+
+An authorization may state `capture_before`, which travels in its outcome and replaces the assumed seven days. The
+deadline is 15 minutes earlier, or six hours where shipped legs wait for the one capture, and at most a quarter of the
+hold's life. Six hours is a guess at the longest outage worth surviving. A longer one at that moment lets the hold expire,
+and the shipped legs are declined.
