@@ -103,6 +103,9 @@ final class NodeGateways {
                 reactor.index(),
                 _ -> new Gateways(
                         () -> GatewayRoster.of(reactor.view().newest()),
+                        watch == null
+                                ? null
+                                : () -> GatewayAccounts.of(reactor.view().newest()),
                         place -> scheduler(place, reactor.forLeaders()),
                         meters.of(reactor)));
     }

@@ -4,7 +4,6 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Supplier;
 import pay.tessaly.engine.admission.Crowd;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
@@ -28,7 +27,6 @@ public final class Failovers {
     private final Orchestrator orchestrator;
     private final CallDispatcher dispatcher;
     private final Gateways gateways;
-    private final Supplier<GatewayAccounts> accounts;
 
     /** The calls in doubt that are being moved, or can't be. */
     private Set<InFlightCall> decided = new HashSet<>();
@@ -38,8 +36,7 @@ public final class Failovers {
 
     private long nextPassMs = Long.MIN_VALUE;
 
-    public Failovers(Orchestrator orchestrator, CallDispatcher dispatcher, Supplier<GatewayAccounts> accounts) {
-        this.accounts = accounts;
+    public Failovers(Orchestrator orchestrator, CallDispatcher dispatcher) {
         this.orchestrator = orchestrator;
         this.dispatcher = dispatcher;
         gateways = dispatcher.gateways();
@@ -91,7 +88,7 @@ public final class Failovers {
                 dispatcher
                         .leader()
                         .propose(new CheckoutCommand.FailOver(
-                                call.ref(), next.gateway(), accounts.get().allowsOneCaptureOnly(next.place())));
+                                call.ref(), next.gateway(), gateways.allowsOneCaptureOnly(next.place())));
                 call.scheduler.failedOver();
                 return true;
             }
@@ -108,7 +105,7 @@ public final class Failovers {
 
     private boolean isWell(int place, long nowMs) {
         return gateways.roster().isActive(place)
-                && accounts.get().canPlanAt(place, orchestrator.level())
+                && gateways.canPlanAt(place, orchestrator.level())
                 && gateways.at(place).health().isHealthy(nowMs);
     }
 }

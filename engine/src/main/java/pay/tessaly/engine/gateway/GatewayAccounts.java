@@ -6,7 +6,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 
 /**
@@ -20,12 +19,12 @@ public final class GatewayAccounts {
     private static final Function<Placement, GatewayAccounts> READER = GatewayAccounts::read;
 
     private final List<GatewayEntry> gateways;
-    private final boolean readsProfiles;
+
     private final Map<Integer, StatedProfile> bound = new HashMap<>();
 
     public GatewayAccounts(Map<String, String> settings) {
         gateways = GatewayRoster.in(settings).all();
-        readsProfiles = GatewaySettings.areIn(settings);
+
         for (GatewayEntry entry : gateways) {
             String account = settings.get(PREFIX + entry.place());
             String terms = settings.get(termsSetting(entry.place()));
@@ -62,16 +61,6 @@ public final class GatewayAccounts {
     public boolean allowsOneCaptureOnly(int place) {
         StatedProfile stated = bound.get(place);
         return stated != null && stated.promises().oneCapture();
-    }
-
-    /**
-     * Whether a shard can fix the plan of steps for an order at this gateway. With a guess, an order of several legs could be charged
-     * for one and then undone. The gateways of a cluster that is still being upgraded have all taken a capture for each leg.
-     */
-    public boolean canPlanAt(int place, FeatureLevel level) {
-        return level.atLeast(FeatureLevel.V0_7)
-                ? !readsProfiles || bound.containsKey(place)
-                : !allowsOneCaptureOnly(place);
     }
 
     public @Nullable String accountAt(int place) {

@@ -68,11 +68,6 @@ public record GatewaySettings(List<String> addresses, long keyTtlMs, boolean may
         return founded.indexOf(',') < 0 ? 1 : founded.split(",", -1).length;
     }
 
-    /** Only a simulated cluster may be founded without them. It then reads no profile. */
-    static boolean areIn(Map<String, String> clusterSettings) {
-        return clusterSettings.containsKey(ADDRESSES);
-    }
-
     public static boolean hasSeveral(Map<String, String> clusterSettings) {
         return count(clusterSettings) > 1;
     }

@@ -5,6 +5,8 @@ import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.metrics.Meters;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.money.checkout.Checkout;
@@ -16,10 +18,19 @@ public final class Gateways {
     private final Supplier<GatewayRoster> roster;
     private final IntFunction<GatewayScheduler> maker;
     private final Meters meters;
+    private final @Nullable Supplier<GatewayAccounts> accounts;
     private final List<GatewayScheduler> made = new ArrayList<>();
 
-    /** @param maker is asked once for each place */
-    public Gateways(Supplier<GatewayRoster> roster, IntFunction<GatewayScheduler> maker, Meters meters) {
+    /**
+     * @param accounts null for a simulated node that reads no profiles
+     * @param maker is asked once for each place
+     */
+    public Gateways(
+            Supplier<GatewayRoster> roster,
+            @Nullable Supplier<GatewayAccounts> accounts,
+            IntFunction<GatewayScheduler> maker,
+            Meters meters) {
+        this.accounts = accounts;
         this.roster = roster;
         this.maker = maker;
         this.meters = meters;
@@ -36,6 +47,20 @@ public final class Gateways {
 
     public GatewayRoster roster() {
         return roster.get();
+    }
+
+    public boolean allowsOneCaptureOnly(int place) {
+        return accounts != null && accounts.get().allowsOneCaptureOnly(place);
+    }
+
+    /**
+     * Whether a shard can fix the plan of steps for an order at this gateway. With a guess, an order of several legs could be charged
+     * for one and then undone. The gateways of a cluster that is still being upgraded have all taken a capture for each leg.
+     */
+    public boolean canPlanAt(int place, FeatureLevel level) {
+        return level.atLeast(FeatureLevel.V0_7)
+                ? accounts == null || accounts.get().at(place) != null
+                : !allowsOneCaptureOnly(place);
     }
 
     public Meters meters() {

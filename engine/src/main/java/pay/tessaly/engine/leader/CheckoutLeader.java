@@ -82,7 +82,7 @@ public final class CheckoutLeader extends SagaLeader {
         earlyCaptures = EarlyCaptures.attach(orchestrator, dispatcher);
         spareHolds = new SpareHolds(orchestrator, laterSearches, dispatcher);
 
-        failovers = new Failovers(orchestrator, dispatcher, placement.accounts());
+        failovers = new Failovers(orchestrator, dispatcher);
         relay = new OutboxRelay(context, leader, orchestrator, this);
         shoppers = new ShoppersByGateway(orchestrator, dispatcher, calls::isLookingUp);
         expiry = new CheckoutExpiry(

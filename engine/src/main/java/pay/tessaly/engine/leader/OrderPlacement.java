@@ -1,13 +1,11 @@
 package pay.tessaly.engine.leader;
 
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.admission.ShardAdmission;
-import pay.tessaly.engine.gateway.GatewayAccounts;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.money.checkout.Order;
@@ -15,7 +13,7 @@ import pay.tessaly.money.checkout.PaymentMethod;
 import pay.tessaly.money.saga.GatewayNumber;
 
 /** Chooses a new order's gateway: the first in its order of preference that is active, healthy and has room for it. */
-record OrderPlacement(Gateways gateways, ShardAdmission admission, Loop loop, Supplier<GatewayAccounts> accounts) {
+record OrderPlacement(Gateways gateways, ShardAdmission admission, Loop loop) {
     private static final Answer NO_PROFILE = new Answer.NotYet(
             "the card gateway has yet to state its profile, or the upgrade that it needs is unfinished");
     private static final Answer NO_GATEWAY = Answer.unavailable("no gateway of this order is both active and healthy");
@@ -75,7 +73,7 @@ record OrderPlacement(Gateways gateways, ShardAdmission admission, Loop loop, Su
 
     private boolean takesOrder(int place, FeatureLevel level) {
         return gateways.roster().isActive(place)
-                && accounts.get().canPlanAt(place, level)
+                && gateways.canPlanAt(place, level)
                 && gateways.at(place).health().takesOrder(loop.nowMs());
     }
 
@@ -84,7 +82,7 @@ record OrderPlacement(Gateways gateways, ShardAdmission admission, Loop loop, Su
         if (!fault.isEmpty() && order.needsCard()) {
             return new Choice(place, Answer.unavailable(fault));
         }
-        if (order.needsCard() && !accounts.get().canPlanAt(place, level)) {
+        if (order.needsCard() && !gateways.canPlanAt(place, level)) {
             return new Choice(place, NO_PROFILE);
         }
         return new Choice(
@@ -97,6 +95,6 @@ record OrderPlacement(Gateways gateways, ShardAdmission admission, Loop loop, Su
     }
 
     boolean hasOneCapture(Order order, int place) {
-        return accounts.get().allowsOneCaptureOnly(place) && order.needsCard();
+        return gateways.allowsOneCaptureOnly(place) && order.needsCard();
     }
 }

@@ -14,7 +14,6 @@ import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.engine.gateway.Briefing;
 import pay.tessaly.engine.gateway.CallDispatcher;
 import pay.tessaly.engine.gateway.Calls;
-import pay.tessaly.engine.gateway.GatewayAccounts;
 import pay.tessaly.engine.gateway.GatewayScheduler;
 import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.engine.gateway.ManualSettlement;
@@ -72,11 +71,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
                 context.history(),
                 context.shard().kind().equals(ShardKinds.CHECKOUT));
         admission = new ShardAdmission(reactor.loop(), leader, this::capReached, sagas::level);
-        placement = new OrderPlacement(
-                context.gateways(),
-                admission,
-                reactor.loop(),
-                () -> GatewayAccounts.of(reactor.view().newest()));
+        placement = new OrderPlacement(context.gateways(), admission, reactor.loop());
         commits = context.meters().steps().commits(context.shard().kind());
         watches = new Watches(reactor.loop(), sagas, leader.gate());
         dispatcher = new CallDispatcher(

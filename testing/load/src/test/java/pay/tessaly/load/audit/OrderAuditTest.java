@@ -66,7 +66,8 @@ class OrderAuditTest {
                         Map.of(),
                         null,
                         true,
-                        shown("completed", "captured", 9).legs()),
+                        shown("completed", "captured", 9).legs(),
+                        List.of()),
                 null,
                 40);
         operations.removeLast();
