@@ -11,7 +11,7 @@ plant loss-forgotten damaged-logs store/ShardLog 'return state.lost;' 'return Lo
 plant loss-pauses-nothing double-loss replica/RestartGuard 'sources.requirePause()' true
 plant no-lineage wrong-folder store/Lineage 'List<LogPosition> theirs = other.positions();' 'List<LogPosition> theirs = null; if (true) return false;'
 plant no-probation wrong-folder replica/LineageCheck 'allowsAll = false;' ''
-plant checkpoint-of-a-lagging-follower faults replica/LazyApplier 'current().write(out);' 'machine.write(out);'
+plant checkpoint-of-a-lagging-follower faults replica/LazyApplier 'waiting.add(new Waiting(new byte[0], ticks, then));' 'waiting.addFirst(new Waiting(new byte[0], ticks, then));'
 
 # Sealed segments.
 plant segment-not-synced damaged-segments store/SegmentFolder 'draft.sync();' ''

@@ -55,7 +55,7 @@ public final class Fronts {
 
         /** The crossing counts as a wait for a connection. A call that left later than its leader reckons could pay twice. */
         private void leave(Request request, long timeoutMs, long waitedMs, Consumer<Response> then) {
-            Consumer<Response> answer = response -> answer(response, then);
+            Consumer<Response> answer = fromTheFront(then);
             if (waitedMs >= Math.min(timeoutMs, HttpClient.UNWRITTEN_MS_MAX)) {
                 answer.accept(Response.NOT_SENT);
             } else {
@@ -63,11 +63,13 @@ public final class Fronts {
             }
         }
 
-        private void answer(Response response, Consumer<Response> then) {
+        /** A payment's call gets no further object, since the collector pauses for each that waits for the gateway. */
+        private Consumer<Response> fromTheFront(Consumer<Response> then) {
             if (then instanceof HttpGateway.AheadReader reader) {
-                reader.readAhead(response);
+                reader.returnBy(way.back);
+                return reader;
             }
-            way.back.execute(() -> then.accept(response));
+            return response -> way.back.execute(() -> then.accept(response));
         }
 
         @Override

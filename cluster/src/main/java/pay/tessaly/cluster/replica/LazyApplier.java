@@ -1,5 +1,8 @@
 package pay.tessaly.cluster.replica;
 
+import static java.util.Objects.requireNonNull;
+import pay.tessaly.cluster.store.Images;
+import java.util.function.Consumer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,11 +24,11 @@ import pay.tessaly.cluster.statemachine.StateMachine;
  *
  * <p>The lag can't be seen: the machine is reached only through {@link #current}, and whoever reads its history calls
  * that first. A crash loses nothing either, since the log is kept from the last checkpoint on, and a checkpoint's image
- * comes from {@link #write}.
+ * is taken in its turn among the batches.
  *
  * <p>A machine that has led is never lent, since late callbacks of that leader may read it. A copy is loaded from its image first.
  */
-final class LazyApplier implements Encodable {
+final class LazyApplier implements Encodable, Images {
     /** The unit of the limits below. It is smaller where the log's segments are tiny. */
     private static final int STEP_BYTES = 8 << 10;
 
@@ -56,8 +59,9 @@ final class LazyApplier implements Encodable {
             Custody custody,
             BooleanSupplier mayLend) {}
 
+    /** A batch, or the wish for an image as of the batches before it. */
     @SuppressWarnings("ArrayRecordComponent")
-    private record Waiting(byte[] batch, long addedTick) {}
+    private record Waiting(byte[] batch, long addedTick, @Nullable Consumer<byte[]> onImage) {}
 
     private final Site site;
     private final boolean mayLag;
@@ -71,6 +75,8 @@ final class LazyApplier implements Encodable {
     private @Nullable CorruptException damage;
 
     private int waitingBytes;
+    private int imageBytes;
+    private boolean awaitsImage;
     private long ticks;
     private long ledTick = NEVER_LED;
 
@@ -97,7 +103,7 @@ final class LazyApplier implements Encodable {
 
     /** Takes a committed batch that nobody here waits for. */
     void add(byte[] batch) {
-        waiting.add(new Waiting(batch, ticks));
+        waiting.add(new Waiting(batch, ticks, null));
         waitingBytes += batch.length;
         if (!mayLag) {
             current();
@@ -107,7 +113,27 @@ final class LazyApplier implements Encodable {
             int target = (MAX_WAITING_STEPS - STEPS_AT_THE_LIMIT) * stepBytes;
             applyWhile(() -> waitingBytes > target);
         }
-        if (waitingBytes >= LEAST_STEPS_OF_A_LOAN * stepBytes
+        lendIfDue();
+    }
+
+    /** A machine that has led gives its image at once. Otherwise it is taken with the next loan. */
+    @Override
+    public void take(Consumer<byte[]> then) {
+        waiting.add(new Waiting(new byte[0], ticks, then));
+        awaitsImage = true;
+        if (!mayLag || ledTick != NEVER_LED) {
+            current();
+        }
+    }
+
+    private byte[] image() {
+        byte[] image = Images.encode(machine, imageBytes);
+        imageBytes = image.length;
+        return image;
+    }
+
+    void lendIfDue() {
+        if ((awaitsImage || waitingBytes >= LEAST_STEPS_OF_A_LOAN * stepBytes)
                 && (ledTick == NEVER_LED || ticks - ledTick >= TICKS_FROM_LEADING_TO_COPY)
                 && site.custody.mayLend()
                 && site.mayLend.getAsBoolean()
@@ -130,14 +156,13 @@ final class LazyApplier implements Encodable {
     }
 
     private void startCopy() {
-        Encoder image = new Encoder();
-        CorruptException.haltOnFailure("write its image", () -> machine.write(image));
+        byte[] image = image();
         history.fence(site.custody);
         history = new FencedHistory(site.history);
         StateMachine copy = site.machines.apply(history);
         ledTick = NEVER_LED;
         loading = () -> {
-            load(copy, image.toBytes());
+            load(copy, image);
             machine = copy;
         };
     }
@@ -150,24 +175,28 @@ final class LazyApplier implements Encodable {
         }
     }
 
-    /** The oldest batches. They stay in the queue until the machine is back. */
+    /** The oldest batches. They stay in the queue until the machine is back. An image ends it, since the history must then go no further. */
     private final class Loan {
-        private final List<byte[]> batches = new ArrayList<>();
+        private final List<Waiting> steps = new ArrayList<>();
         private int applied;
+        private byte @Nullable [] image;
 
         Loan() {
             int bytes = 0;
-            for (var each = waiting.iterator(); each.hasNext() && bytes < MOST_STEPS_OF_A_LOAN * stepBytes; ) {
-                batches.add(each.next().batch);
-                bytes += batches.getLast().length;
+            for (Waiting next : waiting) {
+                steps.add(next);
+                bytes += next.batch.length;
+                if (bytes >= MOST_STEPS_OF_A_LOAN * stepBytes || next.onImage != null) {
+                    break;
+                }
             }
         }
 
         boolean step() {
             try {
                 finishCopy();
-                Batch.apply(batches.get(applied++), machine, null);
-                return applied < batches.size();
+                image = carryOut(steps.get(applied));
+                return ++applied < steps.size();
             } catch (CorruptException found) {
                 damage = found;
                 return false;
@@ -176,8 +205,23 @@ final class LazyApplier implements Encodable {
 
         void settle() {
             for (int left = applied; left > 0; left--) {
-                waitingBytes -= waiting.remove().batch.length;
+                removeOldest(image);
             }
+        }
+    }
+
+    /** Gives the image, if that is what is wished for. */
+    private byte @Nullable [] carryOut(Waiting next) {
+        Batch.apply(next.batch, machine, null);
+        return next.onImage == null ? null : image();
+    }
+
+    private void removeOldest(byte @Nullable [] image) {
+        Waiting done = waiting.remove();
+        waitingBytes -= done.batch.length;
+        if (done.onImage != null) {
+            awaitsImage = false;
+            done.onImage.accept(requireNonNull(image));
         }
     }
 
@@ -224,9 +268,8 @@ final class LazyApplier implements Encodable {
         try {
             finishCopy();
             while (!waiting.isEmpty() && isWanted.getAsBoolean()) {
-                byte[] batch = waiting.remove().batch;
-                waitingBytes -= batch.length;
-                Batch.apply(batch, machine, null);
+                byte[] image = carryOut(waiting.element());
+                removeOldest(image);
             }
             isSound = true;
         } finally {
@@ -234,6 +277,7 @@ final class LazyApplier implements Encodable {
             if (!isSound) {
                 waiting.clear();
                 waitingBytes = 0;
+                awaitsImage = false;
             }
         }
     }

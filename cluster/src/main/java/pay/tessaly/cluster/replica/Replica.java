@@ -236,6 +236,7 @@ final class Replica {
             nextScrubMs = nowMs + SCRUB_EVERY_MS;
             store.scrub();
         }
+        applier.lendIfDue();
     }
 
     long applyLagTicks() {
@@ -320,12 +321,16 @@ final class Replica {
             store.copies().dropRuns();
             return;
         }
+        // A checkpoint may be waiting for its image, and the evictor for that checkpoint.
+        guarded(requireNonNull(stateMachine)::current);
+        if (closed) {
+            return;
+        }
         LOG.info(
                 "shard {} goes from entry {} to {} by a copy",
                 id,
                 store.log().applied().index(),
                 snapshot.applied().index());
-        custody.reclaim();
         stateMachine = null;
         if (voter != null) {
             voter.pause();

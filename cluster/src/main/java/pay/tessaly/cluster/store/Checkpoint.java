@@ -14,15 +14,11 @@ import pay.tessaly.base.FeatureLevel;
 record Checkpoint(long walPosition, long historyEnd, LogState log, byte[] image) implements Encodable {
     @Override
     public void write(Encoder out) {
-        writeBeforeImage(out);
-        writeAfterImage(out.bytes(image));
-    }
-
-    void writeBeforeImage(Encoder out) {
         log.write(out.number(walPosition).number(historyEnd));
+        writeAfterImage(log, out.bytes(image));
     }
 
-    void writeAfterImage(Encoder out) {
+    static void writeAfterImage(LogState log, Encoder out) {
         if (log.knowsHolders()) {
             FeatureLevel.V0_7.writeMark(out);
             Arrays.stream(log.claims).forEach(out::number);

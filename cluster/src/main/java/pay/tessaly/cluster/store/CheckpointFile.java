@@ -34,34 +34,30 @@ record CheckpointFile(Checkpoint checkpoint, @Nullable Owner owner, HistoryCheck
         return new CheckpointFile(checkpoint, owner, plain);
     }
 
-    /** Encodes the log's state now, on its loop. The rest is known only to the worker that writes the file. */
-    static Draft draft(Checkpoint checkpoint) {
+    /** Encodes the log's state now, on its loop. The rest is known only later. */
+    static Draft draft(long walPosition, LogState log) {
         Encoder before = new Encoder();
         Encoder after = new Encoder();
-        checkpoint.writeBeforeImage(before);
-        checkpoint.writeAfterImage(after);
-        return new Draft(
-                before,
-                checkpoint.image(),
-                after,
-                checkpoint.log().lineage.endingAt(checkpoint.log().committed()));
+        log.write(before);
+        Checkpoint.writeAfterImage(log, after);
+        return new Draft(walPosition, before, after, log.lineage.endingAt(log.committed()));
     }
 
-    /** The image may be megabytes, which only the worker copies. */
-    record Draft(Encoder before, byte[] image, Encoder after, Lineage lineage) {
-        void write(Disk disk, int shard, Owner owner, HistoryChecksums.Plain plain) {
+    record Draft(long walPosition, Encoder before, Encoder after, Lineage lineage) {
+        /** The image may be megabytes, which only the worker copies. */
+        void write(Disk disk, int shard, Owner owner, HistoryChecksums.Plain plain, long historyEnd, byte[] image) {
             Encoder out = new Encoder(before.size() + image.length + (16 << 10));
             if (plain.equals(HistoryChecksums.Plain.ALL)) {
-                Format.CHECKPOINT.write(disk, Storage.checkpointOf(shard), addCheckpoint(out));
+                Format.CHECKPOINT.write(disk, Storage.checkpointOf(shard), addCheckpoint(out, historyEnd, image));
                 return;
             }
             out.number(owner.clusterId()).text(owner.node()).number(shard);
             lineage.write(out.number(plain.from()).number(plain.upTo()));
-            Format.CHECKPOINT.write(disk, Storage.checkpointOf(shard), FeatureLevel.V0_3, addCheckpoint(out));
+            Format.CHECKPOINT.write(disk, Storage.checkpointOf(shard), FeatureLevel.V0_3, addCheckpoint(out, historyEnd, image));
         }
 
-        private Encoder addCheckpoint(Encoder out) {
-            return out.raw(before).bytes(image).raw(after);
+        private Encoder addCheckpoint(Encoder out, long historyEnd, byte[] image) {
+            return out.number(walPosition).number(historyEnd).raw(before).bytes(image).raw(after);
         }
     }
 }

@@ -240,14 +240,13 @@ public final class ShardStore {
     }
 
     public Snapshot snapshot(Encodable machine) {
-        Encoder image = new Encoder(imageBytes + imageBytes / 4);
-        CorruptException.haltOnFailure("write its image", () -> machine.write(image));
-        imageBytes = image.size();
-        return new Snapshot(state.applied, state.appliedMark, history().end(), image.toBytes());
+        byte[] image = Images.encode(machine, imageBytes);
+        imageBytes = image.length;
+        return new Snapshot(state.applied, state.appliedMark, history().end(), image);
     }
 
     /** Saves the machine if the write-ahead log has grown enough, so that the log can be trimmed. */
-    public void tick(Encodable machine) {
+    public void tick(Images images) {
         storage.lineages().put(shard, log.lineage());
         storage.keys().addAndGet(reclaimed().takeKeyCount());
         if (loss != null && !log.hasLost() && state.filledAssignment != 0) {
@@ -258,13 +257,7 @@ public final class ShardStore {
                 || (storage.owner().marksFiles() && file().plain().equals(HistoryChecksums.Plain.ALL));
         if (isCheckpointDue() || (!saving && wanted && loop.random().nextDouble() < WANTED_CHANCE)) {
             wantsCheckpoint = false;
-            History current = reclaimed();
-            // First, since a machine that lags appends what it owes before it gives its image.
-            Snapshot snapshot = snapshot(machine);
-            current.flush();
-            List<Runnable> waiting = List.copyOf(awaitingCheckpoint);
-            awaitingCheckpoint.clear();
-            save(snapshot, current.startIndexing(), () -> waiting.forEach(Runnable::run));
+            startCheckpoint(images);
         }
         fetched.tick();
         if (storage.owner().level().atLeast(FeatureLevel.V0_7)) {
@@ -308,22 +301,38 @@ public final class ShardStore {
         return !saving && Math.max(wal.segmentsSince(walPosition), keySegments) >= segmentsAllowed;
     }
 
-    private void save(Snapshot snapshot, Runnable indexing, Runnable then) {
+    /** The log is noted now, and a follower's image comes when it has applied that far. */
+    private void startCheckpoint(Images images) {
         saving = true;
-        long position = wal.end();
+        var draft = CheckpointFile.draft(wal.end(), state);
+        List<Runnable> waiting = List.copyOf(awaitingCheckpoint);
+        awaitingCheckpoint.clear();
+        images.take(image -> {
+            History current = reclaimed();
+            current.flush();
+            save(draft, current.end(), image, current.startIndexing(), () -> waiting.forEach(Runnable::run));
+        });
+    }
+
+    private void save(Snapshot snapshot, Runnable indexing, Runnable then) {
+        save(CheckpointFile.draft(wal.end(), state), snapshot.historyEnd(), snapshot.image(), indexing, then);
+    }
+
+    private void save(CheckpointFile.Draft draft, long historyEnd, byte[] image, Runnable indexing, Runnable then) {
+        saving = true;
+        long position = draft.walPosition();
         Owner owner = storage.owner();
-        var draft = CheckpointFile.draft(new Checkpoint(position, snapshot.historyEnd(), state, snapshot.image()));
         jobs.run(
                 () -> {
                     file().sync();
                     HistoryChecksums.Plain plain = owner.marksFiles() ? file().plainSoFar() : file().plain();
-                    draft.write(storage.disk(), shard, owner, plain);
+                    draft.write(storage.disk(), shard, owner, plain, historyEnd, image);
                     file().setPlain(plain);
                     wal.keep(shard, position);
                     indexing.run();
                 },
                 () -> {
-                    saved(position, snapshot.historyEnd());
+                    saved(position, historyEnd);
                     then.run();
                 });
     }

@@ -175,6 +175,20 @@ class LazyApplierTest {
     }
 
     @Test
+    void anImageIsAsOfItsRequestAndComesBackBeforeAnyLaterBatch() {
+        List<List<Integer>> seen = new ArrayList<>();
+        commitKilobytes(10);
+        applier.take(image -> {
+            seen.add(new Decoder(image).list(Decoder::count));
+            seen.add(List.copyOf(applied()));
+        });
+        commitKilobytes(100);
+        assertThat(seen).isEmpty();
+        runBackground();
+        assertThat(seen).containsExactly(upTo(10), upTo(10));
+    }
+
+    @Test
     void damageThatTheBackgroundThreadMeetsIsThrownOnTheReactor() {
         damaged = 10;
         commitKilobytes(100);

@@ -65,10 +65,10 @@ public final class HttpGateway implements Gateway {
         default void close() {}
     }
 
-    /** A callback that can parse its answer on the socket's thread, before it is given that answer on its own. */
+    /** A callback that can take its answer on the socket's thread, and parse it there. */
     public interface AheadReader extends Consumer<Response> {
-        /** It throws nothing, and touches nothing but itself. */
-        void readAhead(Response response);
+        /** From now on it throws nothing where it is called, and does all but the parsing through this. */
+        void returnBy(Executor home);
     }
 
     private final Endpoint endpoint;
@@ -147,7 +147,7 @@ public final class HttpGateway implements Gateway {
         private final OperationRef.Kind kind;
         private final long expected;
         private final Consumer<GatewayResult> then;
-        private @Nullable GatewayResult readEarlier;
+        private Executor home = Runnable::run;
 
         Sent(OperationRef.Kind kind, long expected, Consumer<GatewayResult> then) {
             this.kind = kind;
@@ -157,16 +157,21 @@ public final class HttpGateway implements Gateway {
 
         @Override
         public void accept(Response response) {
-            GatewayResult result = readEarlier;
-            take(kind, Purpose.CREATE, response, result == null ? this::read : _ -> result, then);
+            GatewayResult result = tryToRead(response);
+            home.execute(() -> take(kind, Purpose.CREATE, response, result == null ? this::read : _ -> result, then));
         }
 
         @Override
-        public void readAhead(Response response) {
+        public void returnBy(Executor way) {
+            home = way;
+        }
+
+        private @Nullable GatewayResult tryToRead(Response response) {
             try {
-                readEarlier = response.status() == 200 ? read(response.body()) : null;
+                return response.status() == 200 ? read(response.body()) : null;
             } catch (RuntimeException _) {
                 // It is read again inside the bulkhead, where the fault is reported.
+                return null;
             }
         }
 
