@@ -72,7 +72,7 @@ class DocsTest {
     void theWalkThroughTheCodeNamesOnlyWhatExists() throws IOException {
         StringBuilder types = new StringBuilder();
         Map<String, String> sources = new HashMap<>();
-        for (String module : List.of("base", "money", "cluster", "http", "engine", "backoffice", "api")) {
+        for (String module : List.of("base", "money", "cluster", "http", "engine", "backoffice", "api", "node")) {
             for (Path file : files(module + "/src/main/java", "")) {
                 String source = Files.readString(file);
                 sources.merge(file.getFileName().toString(), source, String::concat);
