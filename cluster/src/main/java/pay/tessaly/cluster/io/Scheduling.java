@@ -27,7 +27,7 @@ import org.slf4j.LoggerFactory;
 /** Tells Linux how to schedule a node's threads, since the JVM ignores thread priorities there. Needs no privilege. */
 public final class Scheduling {
     private static final Logger LOG = LoggerFactory.getLogger(Scheduling.class);
-    private static final int NICE = 8;
+    private static final int NICE = 15;
 
     /** Unlike the count of cores that the launcher chooses the compiler's options by, this one follows a CPU quota. */
     private static final int CORES = Runtime.getRuntime().availableProcessors();

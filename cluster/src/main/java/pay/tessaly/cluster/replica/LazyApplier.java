@@ -1,12 +1,12 @@
 package pay.tessaly.cluster.replica;
 
 import static java.util.Objects.requireNonNull;
-import pay.tessaly.cluster.store.Images;
-import java.util.function.Consumer;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -16,6 +16,7 @@ import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Custody;
 import pay.tessaly.cluster.statemachine.StateMachine;
+import pay.tessaly.cluster.store.Images;
 
 /**
  * A replica's state machine, and the committed batches that it has yet to be given. Nobody waits for a follower to apply, so it
@@ -61,7 +62,8 @@ final class LazyApplier implements Encodable, Images {
 
     /** A batch, or the wish for an image as of the batches before it. */
     @SuppressWarnings("ArrayRecordComponent")
-    private record Waiting(byte[] batch, long addedTick, @Nullable Consumer<byte[]> onImage) {}
+    private record Waiting(
+            byte[] batch, long addedTick, @Nullable Consumer<byte[]> onImage) {}
 
     private final Site site;
     private final boolean mayLag;
@@ -160,6 +162,7 @@ final class LazyApplier implements Encodable, Images {
         history.fence(site.custody);
         history = new FencedHistory(site.history);
         StateMachine copy = site.machines.apply(history);
+        copy.replace(machine);
         ledTick = NEVER_LED;
         loading = () -> {
             load(copy, image);

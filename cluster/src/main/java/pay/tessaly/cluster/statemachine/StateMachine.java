@@ -9,7 +9,7 @@ import pay.tessaly.cluster.placement.Shard;
 
 /**
  * A shard's deterministic state machine. Its binary form is its image: all of its state that isn't in the history.
- * It lives on one reactor.
+ * It lives on one reactor, but a follower's {@link #apply}, {@link #load} and {@code write} may run on another thread.
  */
 public interface StateMachine extends Encodable {
     /** Makes an empty state machine. */
@@ -33,6 +33,9 @@ public interface StateMachine extends Encodable {
     default ShardHistory.@Nullable Evictable evictable() {
         return null;
     }
+
+    /** This one is a fresh copy of the other, and may keep what that has learnt beside its state. */
+    default void replace(StateMachine original) {}
 
     /** This replica now leads, and has applied all that earlier leaders committed. */
     LeaderRole lead(Leader leader);

@@ -53,11 +53,16 @@ record CheckpointFile(Checkpoint checkpoint, @Nullable Owner owner, HistoryCheck
             }
             out.number(owner.clusterId()).text(owner.node()).number(shard);
             lineage.write(out.number(plain.from()).number(plain.upTo()));
-            Format.CHECKPOINT.write(disk, Storage.checkpointOf(shard), FeatureLevel.V0_3, addCheckpoint(out, historyEnd, image));
+            Format.CHECKPOINT.write(
+                    disk, Storage.checkpointOf(shard), FeatureLevel.V0_3, addCheckpoint(out, historyEnd, image));
         }
 
         private Encoder addCheckpoint(Encoder out, long historyEnd, byte[] image) {
-            return out.number(walPosition).number(historyEnd).raw(before).bytes(image).raw(after);
+            return out.number(walPosition)
+                    .number(historyEnd)
+                    .raw(before)
+                    .bytes(image)
+                    .raw(after);
         }
     }
 }

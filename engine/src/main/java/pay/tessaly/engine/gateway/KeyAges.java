@@ -49,6 +49,11 @@ public final class KeyAges {
         });
     }
 
+    /** Starts from another's answers. Without them, a failover in the next seconds would leave refunds in doubt. */
+    public void adopt(KeyAges earlier) {
+        newestFirst.addAll(earlier.newestFirst);
+    }
+
     /** A time of the steady clock before which no call of this date was open. */
     OptionalLong openedAfterMs(long dateMs) {
         for (Bound bound : newestFirst) {

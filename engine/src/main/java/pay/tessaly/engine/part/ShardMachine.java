@@ -55,6 +55,13 @@ public final class ShardMachine implements StateMachine {
     }
 
     @Override
+    public void replace(StateMachine original) {
+        if (original instanceof ShardMachine other) {
+            keyAges.adopt(other.keyAges);
+        }
+    }
+
+    @Override
     public void write(Encoder out) {
         state.write(out);
     }
