@@ -57,6 +57,7 @@ final class PeerMonitor {
         // One from the future answers this node's last run, whose steady clock was another.
         if (roundTripMs >= 0 && (last == null || last.pong.askedMs() < pong.askedMs())) {
             byAddress.put(from, new Heard(from, pong, loop.nowMs()));
+            slowness.onHeard(pong.delays());
         }
     }
 

@@ -88,13 +88,27 @@ public final class SlownessChecks {
                 cpu.busyPerMille());
     }
 
+    /** That peer gives its leaders up in two seconds, unless others show the same delay by then. So the probes don't wait for an update. */
+    public void onHeard(Delays peer) {
+        if (!isPeersDiskSlow && peer.diskMs() > DISK_MARGIN_MS && !disk.isWithinLimit(peer.diskMs())) {
+            isPeersDiskSlow = true;
+            probeClosely();
+        }
+    }
+
+    private void probeClosely() {
+        for (int probe = 0; probe < CLOSE_PROBES; probe++) {
+            loop.schedule(probe * CLOSE_PROBE_MS, () -> diskProbe.probeIfIdle(BUSY_MS));
+        }
+    }
+
     /** @param peers those of a fair sample that have lately answered */
     public void update(List<Peer> peers) {
         List<Delays> delays = peers.stream().map(Peer::delays).toList();
         disk.update(diskProbe.takeMs(), delays.stream().mapToLong(Delays::diskMs));
         isPeersDiskSlow = delays.stream().anyMatch(peer -> !disk.isWithinLimit(peer.diskMs()));
-        for (int probe = 0; isPeersDiskSlow && probe < CLOSE_PROBES; probe++) {
-            loop.schedule(probe * CLOSE_PROBE_MS, () -> diskProbe.probeIfIdle(BUSY_MS));
+        if (isPeersDiskSlow) {
+            probeClosely();
         }
         cpu.update(delays, loop.nowMs());
         network.update(
