@@ -16,6 +16,7 @@
     <module>http</module>
     <module>engine</module>
     <module>backoffice</module>
+    <module>stripe</module>
     <module>api</module>
     <module>node</module>
     <module>testing/gateway-simulator</module>
@@ -97,6 +98,11 @@
       <dependency>
         <groupId>pay.tessaly</groupId>
         <artifactId>tessaly-engine</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>pay.tessaly</groupId>
+        <artifactId>tessaly-stripe</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

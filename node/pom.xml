@@ -18,6 +18,10 @@
       <artifactId>tessaly-api</artifactId>
     </dependency>
     <dependency>
+      <groupId>pay.tessaly</groupId>
+      <artifactId>tessaly-stripe</artifactId>
+    </dependency>
+    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>

@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,7 @@ import pay.tessaly.cli.local.Founding;
 import pay.tessaly.cli.local.LocalCluster;
 import pay.tessaly.cli.local.OnInterrupt;
 import pay.tessaly.cli.local.Ports;
+import pay.tessaly.cli.local.Secrets;
 import pay.tessaly.cli.local.UpState;
 import pay.tessaly.cli.sandbox.Sandbox;
 import pay.tessaly.cli.sandbox.SandboxServer;
@@ -47,12 +49,25 @@ final class UpCommand implements Callable<Integer> {
                     "For a new folder: the gateway's port. The nodes serve from 101 above it. Default: 7000, or the next that is free.")
     private @Nullable Integer port;
 
+    @Option(
+            names = "--stripe",
+            description = "For a new folder: use the Stripe connector, against a fake Stripe on this machine.")
+    private boolean stripe;
+
     @Override
     public Integer call() throws IOException, InterruptedException {
         int nodes = Founding.Shape.fullyReplicated(replicas).nodes();
-        UpState state = port == null || UpState.find(folder).isPresent()
-                ? UpState.loadOrCreate(folder, nodes)
-                : UpState.create(folder, Ports.from(port, nodes));
+        Optional<UpState> saved = UpState.find(folder);
+        UpState state = saved.isPresent()
+                ? saved.get()
+                : UpState.create(
+                        folder,
+                        port == null ? Ports.usual(nodes) : Ports.from(port, nodes),
+                        stripe ? Secrets.fresh().forFakeStripe() : Secrets.fresh());
+        if (stripe && !state.secrets().areForFakeStripe()) {
+            throw new CommandFailure("the cluster in %s has another gateway for good. Give another folder with --data"
+                    .formatted(folder));
+        }
         if (port != null && port != state.ports().first()) {
             throw new CommandFailure("the cluster in %s keeps its ports, from %d. Give another folder with --data"
                     .formatted(folder, state.ports().first()));
@@ -75,13 +90,13 @@ final class UpCommand implements Callable<Integer> {
                     + Shard.inWords(state.ports().nodes()) + " nodes...");
             cluster.start(new LocalCluster.Archiving(null, false));
             controls.serve(new Sandbox(cluster, state.secrets().gatewayKey()));
-            printWelcome(cluster, state.secrets().adminKey());
+            printWelcome(cluster, state.secrets().adminKey(), state.secrets().areForFakeStripe());
             reportCrashes(cluster);
             throw new CommandFailure("every node has exited");
         }
     }
 
-    private void printWelcome(LocalCluster cluster, String key) {
+    private void printWelcome(LocalCluster cluster, String key, boolean isStripe) {
         System.out.printf(
                 """
 
@@ -89,7 +104,7 @@ final class UpCommand implements Callable<Integer> {
                   Console:  %s/#key=%s
                   Nodes:    %s
                   Key:      %s
-                  Gateway:  %s (simulated)
+                  Gateway:  %s (%s)
                   Data:     %s
 
                 Try a checkout:
@@ -103,7 +118,7 @@ final class UpCommand implements Callable<Integer> {
                   export TPAY_KEY=%s
                   ./tpay checkout create order-2 --shopper u-1 --currency USD --token tok_visa --leg s-17:2599:260:193
                   ./tpay checkout refund order-2 refund-1 --seller s-17 --amount 500
-                  ./tpay payout create s-17 payout-1 --currency USD --amount 1000
+                %s  ./tpay payout create s-17 payout-1 --currency USD --amount 1000
                   ./tpay balance s-17
                   ./tpay sandbox --help      # start traffic, break the gateway, kill a node
 
@@ -114,11 +129,13 @@ final class UpCommand implements Callable<Integer> {
                 cluster.nodeUrls().stream().map(URI::toString).collect(joining("  ")),
                 key,
                 cluster.gatewayUrl(),
+                isStripe ? "a fake Stripe" : "simulated",
                 folder.toAbsolutePath(),
                 cluster.nodeUrls().getFirst(),
                 key,
                 cluster.nodeUrls().stream().map(URI::toString).collect(joining(",")),
-                key);
+                key,
+                isStripe ? "  ./tpay destination set s-17 acct_s17\n" : "");
     }
 
     /** The rest keep running when one process dies, so that people can try killing a node. */

@@ -31,6 +31,7 @@ class ModuleBoundariesTest {
     };
     private static final String HTTP = "pay.tessaly.http..";
     private static final String GATEWAY = "pay.tessaly.gatewaysimulator..";
+    private static final String STRIPE = "pay.tessaly.stripe..";
     private static final String LOAD = "pay.tessaly.load..";
 
     private static final JavaClasses PRODUCT = new ClassFileImporter()
@@ -92,6 +93,16 @@ class ModuleBoundariesTest {
         forbid(new String[] {GATEWAY, LOAD}, BASE, MONEY, CLUSTER);
         forbid(new String[] {GATEWAY, LOAD}, NODE);
         forbid(NODE, GATEWAY, LOAD);
+    }
+
+    @Test
+    void onlyTheWiringKnowsStripe() {
+        forbid(
+                new String[] {
+                    BASE, MONEY, CLUSTER, HTTP, ENGINE, "pay.tessaly.backoffice..", "pay.tessaly.api..", GATEWAY, LOAD
+                },
+                STRIPE);
+        forbid(new String[] {STRIPE}, GATEWAY);
     }
 
     @Test

@@ -11,6 +11,8 @@ import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.Budgets;
 import pay.tessaly.engine.admission.Lease;
+import pay.tessaly.engine.connector.NodeConnector;
+import pay.tessaly.engine.connector.ProviderLine;
 import pay.tessaly.engine.gateway.CallTimeouts;
 import pay.tessaly.engine.gateway.GatewayAccounts;
 import pay.tessaly.engine.gateway.GatewayFlags;
@@ -38,6 +40,7 @@ final class NodeGateways {
     private static final Function<Placement, List<Lease>> DECLARED = NodeGateways::declaredIn;
 
     private final GatewayLinks links;
+    private final @Nullable NodeConnector connector;
     private final Node node;
     private final NodeMeters meters;
     private final Executor feedSorter;
@@ -52,7 +55,15 @@ final class NodeGateways {
         this.meters = meters;
         this.feedSorter = feedSorter;
         GatewayFlags flags = config.gateways();
-        links = new GatewayLinks(flags, config.seal(), dialer);
+        boolean mayStartEmpty = config.node().clusterSettings() instanceof GatewaySettings of && of.mayStartEmpty();
+        NodeConnector built = config.connector() == null
+                ? null
+                : new NodeConnector(config.connector(), dialer, node.reactors(), mayStartEmpty);
+        connector = built;
+        links = new GatewayLinks(
+                flags,
+                config.seal(),
+                built == null ? dialer : (reactor, url) -> dialer.watch(reactor, built.dial(reactor, url)));
         Reactor first = node.reactors().getFirst();
         String self = config.node().self().name();
         budgets = new Budgets(first.loop(), first.view(), node.scatterGather(), self, this::declaredAt);
@@ -91,6 +102,12 @@ final class NodeGateways {
                         links.forEach(first, place -> links.to(place, first)),
                         links.flags().key())
                 .start();
+    }
+
+    /** Null unless the node has a built-in connector. */
+    @Nullable
+    ProviderLine lineOn(Reactor reactor) {
+        return connector == null ? null : connector.lineOn(reactor, links);
     }
 
     GatewayLinks links() {
@@ -138,6 +155,10 @@ final class NodeGateways {
 
     private HttpGateway.Endpoint inTurn(int place, Reactor reactor) {
         HttpGateway.Endpoint link = links.to(place, reactor);
+        if (connector != null) {
+            // Its feed is the cluster's own log, so reading it costs the provider nothing.
+            return link;
+        }
         return (request, timeoutMs, then) ->
                 budgets.at(place).enqueueAside(reactor.loop(), () -> link.send(request, timeoutMs, then));
     }

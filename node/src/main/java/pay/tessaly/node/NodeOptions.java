@@ -7,10 +7,12 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.console.SandboxRoutes;
 import pay.tessaly.base.FeatureLevel;
@@ -27,6 +29,7 @@ import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.http.Hosts;
 import pay.tessaly.http.Identity;
 import pay.tessaly.http.WebUrls;
+import pay.tessaly.stripe.StripeSettings;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
@@ -71,12 +74,11 @@ final class NodeOptions {
 
     @Option(
             names = "--gateway",
-            required = true,
             split = ",",
             paramLabel = "URL",
             description =
-                    "The card gateway. The number and order of several are fixed by init; `tpay gateways` adds more.")
-    List<String> gateways;
+                    "The card gateway, unless STRIPE_SECRET_KEY selects Stripe. The number and order of several are fixed by init; `tpay gateways` adds more.")
+    List<String> gateways = new ArrayList<>();
 
     @Mixin
     GatewayOptions declared;
@@ -140,7 +142,8 @@ final class NodeOptions {
     ServerConfig config() {
         require(Ids.isValid(name), "--name " + Ids.RULE);
         require(ShardKinds.ALL.containsAll(roles), "--roles takes orchestrator, ledger or both");
-        List<URI> gatewayUrls = gatewayUrls();
+        StripeSettings stripe = stripe();
+        List<URI> gatewayUrls = gatewayUrls(stripe != null);
         gatewayUrls.forEach(url -> requirePrivate("--gateway", url));
         String address = address();
         byte[] literal = NetUtil.createByteArrayFromIpAddressString(
@@ -163,13 +166,29 @@ final class NodeOptions {
                         FeatureLevel.LATEST),
                 adminKey(),
                 new GatewayFlags(
-                        gatewayUrls, bearerKey("TPAY_GATEWAY_KEY"), declared.keyTtlMs(), declared.profile(), insecure),
+                        gatewayUrls,
+                        stripe == null ? bearerKey("TPAY_GATEWAY_KEY") : stripe.key(),
+                        declared.keyTtlMs(),
+                        declared.profile(),
+                        insecure),
                 read(
                         "TPAY_WEBHOOK_SECRET is wrong:",
-                        secret("TPAY_WEBHOOK_SECRET").strip(),
+                        stripe == null ? secret("TPAY_WEBHOOK_SECRET").strip() : unknownSecret(),
                         WebhookSecret::new),
                 new Seal(secret("TPAY_CLUSTER_SECRET")),
-                accessLog);
+                accessLog,
+                stripe == null ? null : stripe.connector());
+    }
+
+    /** A node that has an adapter's key goes on using that adapter, which may well share its environment. */
+    private static @Nullable StripeSettings stripe() {
+        UnaryOperator<String> environment = name -> Objects.requireNonNullElse(System.getenv(name), "");
+        return environment.apply("TPAY_GATEWAY_KEY").isEmpty() ? StripeSettings.in(environment) : null;
+    }
+
+    /** A connector checks its provider's events itself, so nobody is to sign an adapter's callbacks. */
+    private static String unknownSecret() {
+        return "whsec_" + Base64.getEncoder().encodeToString(new SecureRandom().generateSeed(32));
     }
 
     /** A node that serves on every address is found at its advertised host. */
@@ -193,10 +212,11 @@ final class NodeOptions {
         return address;
     }
 
-    private List<URI> gatewayUrls() {
-        return gateways.stream()
-                .map(url -> read("--gateway", url, WebUrls::parseBase))
-                .toList();
+    private List<URI> gatewayUrls(boolean isStripe) {
+        require(isStripe || !gateways.isEmpty(), "give --gateway, or set STRIPE_SECRET_KEY and not TPAY_GATEWAY_KEY");
+        require(!isStripe || gateways.size() <= 1, "with STRIPE_SECRET_KEY, --gateway takes one address at most");
+        return (gateways.isEmpty() ? List.of(StripeSettings.URL) : gateways)
+                .stream().map(url -> read("--gateway", url, WebUrls::parseBase)).toList();
     }
 
     SpanExport.@Nullable Collector collector() {

@@ -66,7 +66,7 @@ final class Routes {
         routes.addAll(LegRoutes.ALL);
         routes.add(AttemptRoute.ROUTE);
         CallbackSecrets callbackSecrets = new CallbackSecrets(config.webhookSecret(), config.seal());
-        routes.add(new CallbackRoute(callbackSecrets).route());
+        routes.add(new CallbackRoute(callbackSecrets, config.connector(), gateways::on).route());
         routes.add(callbackSecrets.route());
         routes.addAll(FullRefundCall.routes(resent));
         routes.addAll(SearchRoutes.ALL);

@@ -97,7 +97,7 @@ public final class Server {
         List<Settlements> settlements = gateways.feedsOn(reactor);
         Receiver.Factory webhooks =
                 (index, origin) -> new Guarded.Webhook(receivers.open(index, origin), reactor.bulkhead());
-        var duties = new ShardDuties(site, state, config, verifying, settlements, feedSorter, webhooks);
+        var duties = new ShardDuties(site, state, config, verifying, settlements, feedSorter, webhooks, gateways);
         FeatureLevel floor = config.node().newestLevel().floor();
         return new ShardMachine(
                 state,

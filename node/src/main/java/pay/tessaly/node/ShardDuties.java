@@ -18,6 +18,8 @@ import pay.tessaly.backoffice.search.SearchDuty;
 import pay.tessaly.backoffice.search.StoredRuns;
 import pay.tessaly.backoffice.verify.Verifier;
 import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.engine.connector.LogDuty;
+import pay.tessaly.engine.connector.TransactionLog;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.leader.CheckoutLeader;
 import pay.tessaly.engine.leader.LedgerDuties;
@@ -54,7 +56,8 @@ record ShardDuties(
         Semaphore verifying,
         List<Settlements> feeds,
         Executor feedSorter,
-        Receiver.Factory receivers)
+        Receiver.Factory receivers,
+        NodeGateways gateways)
         implements Duties.Factory {
 
     @Override
@@ -75,6 +78,13 @@ record ShardDuties(
                 .with(
                         PartTag.SEARCH,
                         new SearchDuty(site, stint, orchestrator, state.part(StoredRuns.class), stretchBytes))
+                .with(
+                        PartTag.TRANSACTIONS,
+                        new LogDuty(
+                                site.reactor(),
+                                stint,
+                                state.part(TransactionLog.class),
+                                gateways.lineOn(site.reactor())))
                 .with(PartTag.SPLITS, new SplitDuty(site.reactor(), site.shard(), stint, state));
     }
 

@@ -10,6 +10,7 @@ import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.Split;
+import pay.tessaly.engine.connector.TransactionLog;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.engine.split.SplitState;
 import pay.tessaly.money.approval.Approvals;
@@ -56,6 +57,7 @@ public final class ShardStates {
                 new ReconciliationPart(checkouts.reconciliation()),
                 new DeliveryPositions(),
                 new AuditLog(history),
+                new TransactionLog(history),
                 new StoredRuns(history),
                 new LaterSearches(history, ownership));
         return new ShardState(SplitState.addTo(parts, history, orchestrator), history, ownership, effects);

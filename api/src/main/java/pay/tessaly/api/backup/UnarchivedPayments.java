@@ -15,6 +15,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.engine.connector.LogShard;
 
 /**
  * Whether the gateways' feeds show payments that a standby's archive lacks. A store that was down can't know that its cluster was
@@ -39,6 +40,7 @@ final class UnarchivedPayments {
      */
     void find(Exchange exchange, boolean isFenced, String archiveEnd, Consumer<Boolean> then) {
         long nowMs = exchange.reactor().loop().nowMs();
+        LogShard.hurry(exchange.reactor());
         long askedForMs = askedForMs(nowMs, isFenced);
         AllShards all = new AllShards(exchange);
         AtomicLong rowsTaken = new AtomicLong();

@@ -16,6 +16,7 @@ import pay.tessaly.api.SettingsRead;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.connector.LogShard;
 import pay.tessaly.engine.gateway.GatewayAccounts;
 import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayLinks;
@@ -45,6 +46,9 @@ public record GatewayRoutes(GatewayLinks links, Function<Reactor, Gateways> gate
 
         GatewayRoster roster = GatewayRoster.of(exchange.placement());
         GatewayEntry before = edit.subjectIn(roster);
+        if (before == null && LogShard.isInUse(exchange.placement())) {
+            throw Problem.conflict("one_gateway", "a cluster with a built-in connector can have no other gateway");
+        }
         GatewayEntry after = edit.appliedTo(roster);
         var guard = new SwapGuard(exchange, links);
         guard.check(before, after, () -> {

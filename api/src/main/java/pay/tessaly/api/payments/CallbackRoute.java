@@ -1,14 +1,20 @@
 package pay.tessaly.api.payments;
 
+import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.access.CallbackSecrets;
 import pay.tessaly.api.reconcile.LateFactCallbacks;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.connector.Connector;
+import pay.tessaly.engine.connector.LogShard;
 import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.gateway.GatewayResult;
+import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.engine.json.MalformedJsonException;
 import pay.tessaly.engine.query.Callback;
@@ -19,11 +25,16 @@ import pay.tessaly.money.saga.GatewaySet;
 import pay.tessaly.money.saga.OperationRef;
 
 /** Takes the gateway's callbacks. One only ever saves a poll: the same outcome is found without it. It gets 204 once its news is saved. */
-public record CallbackRoute(CallbackSecrets secrets) {
+public record CallbackRoute(
+        CallbackSecrets secrets, @Nullable Connector connector, Function<Reactor, Gateways> gateways) {
     private static final Response TAKEN = new Response(204, Headers.NONE, new byte[0]);
 
     public Route route() {
-        return new Route("POST", "/v1/gateway/events", Route.Access.GATEWAY, this::handle);
+        return new Route(
+                "POST",
+                "/v1/gateway/events",
+                Route.Access.GATEWAY,
+                connector == null ? this::handle : exchange -> handleEvent(exchange, connector));
     }
 
     private void handle(Exchange exchange) {
@@ -36,6 +47,40 @@ public record CallbackRoute(CallbackSecrets secrets) {
         }
         GatewayOperation operation =
                 parse(() -> GatewayOperation.ofCallback(exchange.request().body()));
+        take(exchange, operation, signers);
+    }
+
+    /** A provider's event only says what to read. */
+    private void handleEvent(Exchange exchange, Connector builtIn) {
+        Connector.Subject subject =
+                builtIn.subjectOf(exchange.request(), exchange.reactor().loop().wallMs());
+        if (subject == null) {
+            throw new Problem(401, "bad_signature", "the event's signature is wrong, or over 5 minutes old");
+        }
+        LogShard.hurry(exchange.reactor());
+        OperationRef ref = new References(exchange.placement().clusterName()).parse(subject.reference());
+        if (ref == null) {
+            exchange.respond(TAKEN);
+            return;
+        }
+        gateways.apply(exchange.reactor())
+                .at(0)
+                .gateway()
+                .readWithTerms(
+                        ref,
+                        subject.operation(),
+                        (answer, found) -> exchange.run(() -> {
+                            if (!found.isEmpty()) {
+                                take(exchange, found.getFirst(), GatewaySet.ALL);
+                            } else if (answer.isAnswer()) {
+                                exchange.respond(TAKEN);
+                            } else {
+                                throw Problem.unavailable("the event's object can't be read from the provider");
+                            }
+                        }));
+    }
+
+    private static void take(Exchange exchange, GatewayOperation operation, GatewaySet signers) {
         OperationRef ref = new References(exchange.placement().clusterName()).parse(operation.reference());
         if (ref == null) {
             exchange.respond(TAKEN);

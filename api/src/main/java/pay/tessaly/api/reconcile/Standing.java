@@ -7,6 +7,7 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.backoffice.reconcile.ShardStatus;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.connector.LogShard;
 import pay.tessaly.engine.shard.ShardKinds;
 
 /**
@@ -17,6 +18,7 @@ import pay.tessaly.engine.shard.ShardKinds;
 public record Standing(long lagMs, long openPayoutBreaks) {
 
     public static void read(Exchange exchange, Consumer<Standing> then) {
+        LogShard.hurry(exchange.reactor());
         AllShards all = new AllShards(exchange);
         List<Shard> shards = all.list();
         all.survey(new ReconcileQuery.Status(), answers -> {

@@ -14,6 +14,7 @@ import pay.tessaly.api.Route;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.backoffice.reconcile.ShardStatus;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.connector.LogShard;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
@@ -40,6 +41,9 @@ public final class StatusRoute {
      * times, nothing was in flight, and the account must equal the gateway's total.
      */
     private static void handle(Exchange exchange) {
+        if ("true".equals(exchange.target().parameter("refresh"))) {
+            LogShard.hurry(exchange.reactor());
+        }
         readShards(
                 exchange,
                 before -> exchange.readAll(ShardKinds.LEDGER, new Query.ShardTotals(), answers -> {

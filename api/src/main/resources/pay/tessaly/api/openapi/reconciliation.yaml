@@ -2,6 +2,8 @@ calls:
   GET /v1/reconciliation:
     operationId: getReconciliation
     summary: The gateway's and the ledger's totals
+    parameters:
+      - {name: refresh, in: query, description: "Has a built-in connector read its provider now. An idle one does so only every ten minutes.", schema: {type: boolean}}
     answers: {200: Reconciliation}
   GET /v1/reconciliation/breaks:
     operationId: listBreaks

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.cli.local.AdminClient;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.local.CpuSet;
 import pay.tessaly.cli.local.Founding.Shape;
@@ -92,7 +93,9 @@ record Bench(
     }
 
     Result run(List<Instrument> instruments) throws IOException, InterruptedException {
-        Secrets secrets = Secrets.fresh();
+        String stripeTerms = conditions.stripeTerms();
+        Secrets secrets =
+                stripeTerms == null ? Secrets.fresh() : Secrets.fresh().forFakeStripe();
         try (RunFolder folder = RunFolder.create(keep)) {
             LocalCluster cluster = new LocalCluster(
                     spec(folder.path(), secrets), tls, conditions.install(folder.path()), conditions.gatewayFlags());
@@ -111,6 +114,10 @@ record Bench(
                     conditions.topology().delay(cluster.relays(), shape.nodes());
                 }
                 replicas = cluster.start(archive).replicas();
+                if (stripeTerms != null) {
+                    new AdminClient(cluster.gatewayUrl(), secrets.gatewayKey())
+                            .require("PUT", "/sim/provider", stripeTerms);
+                }
                 if (conditions.topology().leadersNearClients()) {
                     conditions.topology().gatherLeaders(cluster);
                 }

@@ -79,6 +79,14 @@ public final class BenchCommand implements Callable<Integer> {
     private boolean oneCapture;
 
     @Option(
+            names = "--stripe",
+            description = "Use the Stripe connector, against a fake with a live account's rate limits.")
+    private boolean stripe;
+
+    @Option(names = "--stripe-unlimited", description = "The same, with those limits lifted.")
+    private boolean stripeUnlimited;
+
+    @Option(
             names = "--cold",
             description = "Start the load once the nodes are ready, without waiting for their rehearsals.")
     private boolean cold;
@@ -145,7 +153,8 @@ public final class BenchCommand implements Callable<Integer> {
                         conditions.topology(nodes),
                         conditions.slowNode(nodes, workload.durationS()),
                         gatewayFlags(),
-                        cold));
+                        cold,
+                        stripeTerms()));
         if (json != null) {
             prepare("--json", json);
         }
@@ -166,6 +175,12 @@ public final class BenchCommand implements Callable<Integer> {
             flags.add("--one-capture");
         }
         return flags;
+    }
+
+    /** The audit knows no fees of a gateway's. */
+    private @Nullable String stripeTerms() {
+        String rates = stripeUnlimited ? ", \"rate\": 0, \"endpoint_rate\": 0" : "";
+        return stripe || stripeUnlimited ? "{\"fee_bps\": 0, \"fee_fixed\": 0" + rates + "}" : null;
     }
 
     /** Fails before the run rather than after it, and leaves no older report to be taken for this run's. */

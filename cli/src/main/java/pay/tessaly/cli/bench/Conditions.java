@@ -11,9 +11,18 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.LocalCluster;
 import pay.tessaly.cli.local.LocalCluster.Extras;
 
-/** What a run's cluster has to cope with, beside its workload. */
-record Conditions(Topology topology, @Nullable SlowNode slow, List<String> gatewayFlags, boolean cold) {
-    static final Conditions IDEAL = new Conditions(Topology.LOOPBACK, null, List.of(), false);
+/**
+ * What a run's cluster has to cope with, beside its workload.
+ *
+ * @param stripeTerms for {@code /sim/provider}, or null unless the gateway plays Stripe
+ */
+record Conditions(
+        Topology topology,
+        @Nullable SlowNode slow,
+        List<String> gatewayFlags,
+        boolean cold,
+        @Nullable String stripeTerms) {
+    static final Conditions IDEAL = new Conditions(Topology.LOOPBACK, null, List.of(), false, null);
 
     boolean needsRelays() {
         return topology.needsRelays() || (slow != null && slow.slowdown() instanceof Slowdown.Network);

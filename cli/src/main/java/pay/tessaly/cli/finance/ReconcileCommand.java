@@ -179,7 +179,7 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
         long startNs = System.nanoTime();
         while (true) {
             long elapsedMs = Duration.ofNanos(System.nanoTime() - startNs).toMillis();
-            ObjectNode status = remote().get("/v1/reconciliation").asObject();
+            ObjectNode status = remote().get("/v1/reconciliation?refresh=true").asObject();
             boolean current = Assessment.isCurrent(status, elapsedMs);
             if (current || elapsedMs >= waitSeconds * 1000L) {
                 return Assessment.addTo(status, current).put("current", current);

@@ -211,6 +211,9 @@ public final class LocalCluster implements Closeable {
                 "--key-ttl=" + keyTtl(),
                 "--callback=" + commaList(nodes.size(), node -> url(spec.ports().http(node)))));
         arguments.addAll(more);
+        if (spec.secrets().areForFakeStripe()) {
+            arguments.add("--stripe");
+        }
         if (spec.lasting()) {
             arguments.add("--state=" + spec.folder().resolve("gateway.state"));
         }
@@ -235,7 +238,7 @@ public final class LocalCluster implements Closeable {
                 "--gateway-key-ttl=" + keyTtl()));
         Extras more = extras.apply(index);
         arguments.addAll(more.arguments());
-        Map<String, String> environment = new HashMap<>(spec.secrets().environment());
+        Map<String, String> environment = new HashMap<>(spec.secrets().nodeEnvironment());
         environment.putAll(more.variables());
         String javaOptions = System.getenv("TPAY_NODE_JAVA_OPTS");
         if (javaOptions != null) {

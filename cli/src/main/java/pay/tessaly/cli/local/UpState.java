@@ -27,13 +27,12 @@ public record UpState(int version, Ports ports, Secrets secrets) {
         return Optional.of(folder.resolve(FILE_NAME)).filter(Files::exists).map(UpState::load);
     }
 
-    public static UpState loadOrCreate(Path folder, int nodes) throws IOException {
-        Optional<UpState> saved = find(folder);
-        return saved.isPresent() ? saved.get() : create(folder, Ports.usual(nodes));
+    public static UpState create(Path folder, Ports ports) throws IOException {
+        return create(folder, ports, Secrets.fresh());
     }
 
-    public static UpState create(Path folder, Ports ports) throws IOException {
-        UpState state = new UpState(VERSION, ports, Secrets.fresh());
+    public static UpState create(Path folder, Ports ports, Secrets secrets) throws IOException {
+        UpState state = new UpState(VERSION, ports, secrets);
         Files.createDirectories(
                 folder, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rwx------")));
         Path draft = Files.createTempFile(

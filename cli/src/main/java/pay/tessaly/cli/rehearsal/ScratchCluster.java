@@ -109,7 +109,8 @@ final class ScratchCluster {
                 flags,
                 new WebhookSecret(secrets.webhookSecret()),
                 new Seal(secrets.clusterSecret()),
-                false);
+                false,
+                null);
     }
 
     private Host host(String name) {

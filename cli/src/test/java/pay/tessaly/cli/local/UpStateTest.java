@@ -16,9 +16,9 @@ class UpStateTest {
 
     @Test
     void keepsKeysWhereOnlyTheOwnerCanReadThem() throws IOException {
-        UpState created = UpState.loadOrCreate(folder, 3);
+        UpState created = UpState.create(folder, Ports.usual(3));
 
-        assertThat(UpState.loadOrCreate(folder, 3)).isEqualTo(created);
+        assertThat(UpState.find(folder)).contains(created);
         assertThat(Files.getPosixFilePermissions(folder.resolve(UpState.FILE_NAME)))
                 .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
@@ -27,6 +27,6 @@ class UpStateTest {
     void refusesAnUnknownVersion() throws IOException {
         Files.writeString(folder.resolve(UpState.FILE_NAME), "{\"version\": 2}");
 
-        assertThatThrownBy(() -> UpState.loadOrCreate(folder, 3)).hasMessageContaining("format version '2'");
+        assertThatThrownBy(() -> UpState.find(folder)).hasMessageContaining("format version '2'");
     }
 }

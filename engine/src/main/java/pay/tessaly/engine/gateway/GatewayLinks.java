@@ -26,6 +26,11 @@ public record GatewayLinks(GatewayFlags flags, Seal seal, Dialer dialer) {
     @FunctionalInterface
     public interface Dialer {
         HttpGateway.Endpoint dial(int reactor, URI url);
+
+        /** A built-in connector takes the protocol's requests without a socket. The simulation watches them here. */
+        default HttpGateway.Endpoint watch(int reactor, HttpGateway.Endpoint builtIn) {
+            return builtIn;
+        }
     }
 
     /** A client of its own, which follows the roster. Its callers give {@code TPAY_GATEWAY_KEY}, and it puts the gateway's own key there. */

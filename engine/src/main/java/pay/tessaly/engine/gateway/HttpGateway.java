@@ -28,10 +28,15 @@ import pay.tessaly.money.saga.OperationRef;
 public final class HttpGateway implements Gateway {
     private static final Logger LOG = LoggerFactory.getLogger(HttpGateway.class);
     private static final long LOG_EVERY_NS = 5_000_000_000L;
+    private static final String JSON = "application/json";
+    private static final String KEY = "idempotency-key";
     private static final String CHECK_ADDRESS =
             "; check its address and key: --gateway and TPAY_GATEWAY_KEY, or `tpay gateways`";
 
     private static final int MAX_LABEL_CHARS = 500;
+
+    /** A provider may count a currency in other units. It is no field, since the body of an open call must stay as it was. */
+    public static final String CURRENCY_HEADER = "tpay-currency";
 
     public static final String CLOSE_PATH = "/v1/keys/close";
 
@@ -128,13 +133,18 @@ public final class HttpGateway implements Gateway {
             case REVERSAL, REFUND -> "/v1/refunds";
             case PAYOUT -> "/v1/payouts";
         };
-        Headers headers = Headers.of(
-                "authorization",
-                authorization,
-                "content-type",
-                "application/json",
-                "idempotency-key",
-                keyOf(ref, reference));
+        String key = keyOf(ref, reference);
+        Headers headers = profile.get().oneCapture()
+                ? Headers.of(
+                        "authorization",
+                        authorization,
+                        "content-type",
+                        JSON,
+                        KEY,
+                        key,
+                        CURRENCY_HEADER,
+                        call.currency())
+                : Headers.of("authorization", authorization, "content-type", JSON, KEY, key);
         byte[] body = Json.object(json -> writeFields(call, json.writeStringProperty("reference", reference)));
         endpoint.send(
                 new Request("POST", path, headers, body),

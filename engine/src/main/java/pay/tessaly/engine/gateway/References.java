@@ -48,6 +48,26 @@ public record References(String cluster) {
                 : new OperationRef(parsed.kind, parsed.owner.toString(), parsed.part.toString(), parsed.attempt);
     }
 
+    /** Like {@link #parse}, for a reference of any cluster's. */
+    public static @Nullable OperationRef parseAny(String reference) {
+        return new References(reference.split(":", 2)[0]).parse(reference);
+    }
+
+    /** What the references of all of a checkout's operations have in common. Providers store its hash, so it can never change. */
+    public static String checkoutOf(String reference) {
+        OperationRef ref = parseAny(reference);
+        return ref == null ? reference : reference.split(":", 2)[0] + ':' + ref.owner();
+    }
+
+    /** That of the one capture of an authorization's order, or empty if no cluster made the reference. */
+    public static String captureOf(String reference) {
+        OperationRef ref = parseAny(reference);
+        return ref == null
+                ? ""
+                : new References(reference.split(":", 2)[0])
+                        .reference(new OperationRef(OperationRef.Kind.CAPTURE, ref.owner(), "", 1));
+    }
+
     /** The name of the cluster that made a reference, or empty if none did. */
     static String clusterOf(String reference) {
         String name = reference.split(":", 2)[0];

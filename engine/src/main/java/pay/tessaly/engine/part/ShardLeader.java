@@ -196,12 +196,14 @@ public final class ShardLeader implements LeaderRole {
             reply.accept(Answer.unavailable("a shard is being split"));
         } else {
             PartTag tag = PartTag.take(query);
+            // A connector's log is the feed by which doubts are settled, and it says itself how far it is whole.
+            boolean isFeed = tag == PartTag.TRANSACTIONS;
             // A child that is filling shows nothing of its own.
-            Answer loss = takesAnyPast || state.ownership().isFilling()
+            Answer loss = takesAnyPast || isFeed || state.ownership().isFilling()
                     ? null
                     : duties.sagas().lossAgainstQuery(tag, query);
             // Other shards get the feeds through this one, and need them to settle their own doubts.
-            if (leader.continuity().isImminent() && tag != PartTag.RECONCILIATION) {
+            if (leader.continuity().isImminent() && tag != PartTag.RECONCILIATION && !isFeed) {
                 reply.accept(sendAgain);
             } else if (loss != null) {
                 reply.accept(loss);

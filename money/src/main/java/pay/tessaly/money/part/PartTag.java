@@ -27,6 +27,8 @@ public enum PartTag {
     /** On a ledger shard the releases that lack their events, and on a checkout shard those events. */
     RELEASES(104, FeatureLevel.V0_5),
     AUDIT(110, FeatureLevel.V0_5),
+    /** The numbered log of a provider's transactions. */
+    TRANSACTIONS(111, FeatureLevel.V0_7),
     APPROVALS(112, FeatureLevel.V0_7);
 
     /** A tag takes one byte. */

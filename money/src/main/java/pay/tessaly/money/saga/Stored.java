@@ -57,6 +57,8 @@ public final class Stored {
     public static final int SALE_PAGE = 100;
     public static final int RELEASE_MARK = 101;
     public static final int DESTINATION = 110;
+    public static final int TRANSACTION_PAGE = 111;
+    public static final int TRANSACTION_SEEN = 112;
 
     public static final int APPROVAL = 115;
     public static final int COUNTED_REQUEST = 116;

@@ -70,6 +70,7 @@ final class ControlApi {
             case "DELETE /sim/mailbox" ->
                 new Response(
                         200, BINARY, gateway.mailboxes.take(Query.of(request).text("name")));
+            case "GET /sim/feed" -> new Response(200, BINARY, gateway.book.feed.csv(0, Integer.MAX_VALUE));
             case "GET /sim/breaks" -> json(gateway.book.feed.plant(List.of()));
             case "POST /sim/breaks" -> plant(body(request, Breaks.class));
             case "POST /sim/chargebacks" -> lateFacts.chargeBack(request);

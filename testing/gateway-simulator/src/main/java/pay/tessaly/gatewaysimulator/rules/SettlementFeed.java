@@ -143,7 +143,7 @@ final class SettlementFeed {
                 : null;
     }
 
-    private byte[] csv(long afterSeq, int limit) {
+    byte[] csv(long afterSeq, int limit) {
         var csv = new StringBuilder(HEADER);
         for (Row row : read(afterSeq, limit)) {
             Operation operation = log.get(Math.abs(row.handle));

@@ -78,6 +78,7 @@ public final class SimulatedGateway {
     /** Makes it speak a real provider's API in place of the protocol. Must come before any {@link #handler}. */
     public synchronized void playAs(Provider played) {
         provider = played;
+        book.oneCapture = true;
         book.ids.rename(played.idPrefix());
     }
 
@@ -124,7 +125,7 @@ public final class SimulatedGateway {
     /** Replaces what its profile says. */
     public void state(Statement statement) {
         profile.state(statement);
-        book.oneCapture = statement.oneCapture();
+        book.oneCapture = statement.oneCapture() || provider != null;
         book.holdUs = 1000 * requireNonNullElse(statement.holdMs(), 0L);
     }
 

@@ -101,13 +101,14 @@ record Intents(Account account) {
         return capture(intent, amount, form.metadata());
     }
 
-    /** What isn't captured is freed, which the true record shows as a void. */
+    /** What isn't captured is freed. */
     private Intent capture(Intent intent, long amount, Map<String, String> metadata) {
         Map<String, String> labels = Account.labels(metadata, Account.CAPTURE_LABEL);
         Backend.Asked asked =
                 Account.asked(OperationType.CAPTURE, amount, intent.currency, intent.authorization, labels);
-        int capture = account.note(backend().make(intent.chargeId(), asked, false, 0));
-        if (backend().state(capture).status() == OperationStatus.DECLINED) {
+        int capture = intent.isUncapturable ? 0 : account.note(backend().make(intent.chargeId(), asked, false, 0));
+        if (capture == 0 || backend().state(capture).status() == OperationStatus.DECLINED) {
+            intent.isUncapturable = true;
             throw new ApiError(402, "card_error", "card_declined", "The issuer declined the capture.")
                     .with("decline_code", "generic_decline")
                     .with("payment_intent", new Views(account).intent(intent));
@@ -115,9 +116,6 @@ record Intents(Account account) {
         intent.capture = capture;
         intent.received = amount;
         intent.metadata.putAll(metadata);
-        if (amount < intent.amount) {
-            release(intent);
-        }
         if (List.of("pm_card_createDispute", "pm_card_createDisputeProductNotReceived")
                 .contains(intent.paymentMethod)) {
             labels.keySet().retainAll(List.of("reference", "seller"));
@@ -129,6 +127,10 @@ record Intents(Account account) {
 
     Intent cancel(Intent intent) {
         Status status = account.status(intent);
+        if (status == Status.SUCCEEDED || intent.hasExpired) {
+            // Nothing is left to free, but audits expect the true record to show that an undone order asked.
+            release(intent);
+        }
         if (status == Status.SUCCEEDED || status == Status.CANCELED) {
             throw unexpectedState(intent, "canceled");
         }
@@ -140,6 +142,10 @@ record Intents(Account account) {
     }
 
     private void release(Intent intent) {
+        if (intent.isReleased) {
+            return;
+        }
+        intent.isReleased = true;
         Map<String, String> labels = Map.of("reference", intent.metadata.getOrDefault(Account.LABEL + "reference", ""));
         Backend.Asked asked = Account.asked(OperationType.VOID, 0, intent.currency, intent.authorization, labels);
         account.note(backend().make(intent.id + ":void", asked, false, 0));

@@ -60,6 +60,11 @@ final class Stored {
         long received;
         long canceledUs;
         boolean hasExpired;
+        boolean isReleased;
+
+        /** The issuer has declined a capture, and declines every other. */
+        boolean isUncapturable;
+
         long disputed;
         List<String> refunds = new ArrayList<>();
 

@@ -29,6 +29,7 @@ final class Merchants {
     private final Stage stage;
     private final Plan plan;
     private final Client client;
+    private final Destinations destinations;
     private final Witness witness;
     private final Completions completions;
     private final List<WindowMeter> meters;
@@ -51,6 +52,7 @@ final class Merchants {
         this.completions = completions;
         this.meters = meters;
         this.sellersBeingPaid = sellersBeingPaid;
+        destinations = new Destinations(client);
         plan = stage.plan();
         random = client.random();
     }
@@ -136,7 +138,8 @@ final class Merchants {
                 readBalance(Accounts.payable(Ids.seller(seller)), currency, nowUs, balance -> {
                     if (balance > 0) {
                         long amount = Math.min(MAX_AMOUNT, Math.ceilDiv(balance * 3, 5));
-                        new PayoutGroup(new Transfer.Payout(seller, currency, amount), groupSize, nowUs).send();
+                        var group = new PayoutGroup(new Transfer.Payout(seller, currency, amount), groupSize, nowUs);
+                        destinations.whenSet(seller, group::send, () -> sellersBeingPaid.remove(seller));
                     } else {
                         sellersBeingPaid.remove(seller);
                     }

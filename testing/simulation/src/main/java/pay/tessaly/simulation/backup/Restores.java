@@ -189,7 +189,7 @@ public final class Restores implements Scenario {
         for (Wish wish : payouts.stream().filter(wish -> !paid.contains(wish)).toList()) {
             Reply reply = client.await("PUT", wish.path + "?wait=9", wish.body);
             Violation.unless(
-                    reply.text("code").equals("never_made")
+                    reply.text("code").equals(world.gateway().playsProvider() ? "not_shown" : "never_made")
                             || Set.of("failed", "pending", "returned").contains(reply.text("status")),
                     "a payout that had failed got %s",
                     reply);

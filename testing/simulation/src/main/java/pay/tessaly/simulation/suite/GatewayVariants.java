@@ -97,8 +97,7 @@ final class GatewayVariants {
         return variants(plain, seeds, suite -> suite.variant(prefix, setUp));
     }
 
-    private static Stream<Listed> variants(
-            List<Listed> plain, Map<String, Integer> seeds, UnaryOperator<Suite> change) {
+    static Stream<Listed> variants(List<Listed> plain, Map<String, Integer> seeds, UnaryOperator<Suite> change) {
         return plain.stream()
                 .map(Listed::suite)
                 .filter(suite -> seeds.containsKey(suite.name()))

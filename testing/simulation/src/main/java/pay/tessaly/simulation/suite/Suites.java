@@ -180,7 +180,8 @@ public final class Suites {
             .flatMap(each -> each)
             .toList();
 
-    public static final List<Listed> ALL = Stream.of(PLAIN.stream(), GatewayVariants.of(PLAIN), TierSuites.of(PLAIN))
+    public static final List<Listed> ALL = Stream.of(
+                    PLAIN.stream(), GatewayVariants.of(PLAIN), StripeSuites.of(PLAIN), TierSuites.of(PLAIN))
             .flatMap(each -> each)
             .toList();
 

@@ -14,6 +14,7 @@ import java.util.function.Function;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.engine.connector.Connector;
 import pay.tessaly.engine.gateway.HttpGateway;
 import pay.tessaly.engine.gateway.StatedProfile;
 import pay.tessaly.engine.gateway.Watermark;
@@ -24,11 +25,13 @@ import pay.tessaly.gatewaysimulator.model.Schedule;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.gatewaysimulator.rules.SimulatedGateway;
 import pay.tessaly.gatewaysimulator.rules.Surroundings;
+import pay.tessaly.gatewaysimulator.stripe.FakeStripe;
 import pay.tessaly.http.Handler;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.HttpDates;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
+import pay.tessaly.stripe.StripeConnector;
 
 /** The simulated gateway's rules, on simulated time and wires. */
 public final class CardGateway implements Surroundings {
@@ -46,6 +49,8 @@ public final class CardGateway implements Surroundings {
     private final Timeline time;
     private final SimulatedGateway gateway;
     private final Handler handler;
+    private Handler rules;
+    private @Nullable Connector connector;
     private final List<BiConsumer<Machine, Request>> listeners = new ArrayList<>();
 
     private final List<BiConsumer<Machine, Request>> startListeners = new ArrayList<>();
@@ -72,7 +77,7 @@ public final class CardGateway implements Surroundings {
         this.world = world;
         time = world.time();
         gateway = new SimulatedGateway(KEY, WEBHOOK_SECRET, salt, 1);
-        Handler rules = gateway.handler(this);
+        rules = gateway.handler(this);
         handler = (sent, respond) -> {
             Request request = underFirstKey(sent);
             Response instead = interceptor.apply(request);
@@ -107,6 +112,31 @@ public final class CardGateway implements Surroundings {
     public void state(String json) {
         Response answer = control("PUT", "/sim/profile", json);
         Violation.unless(answer.status() == 200, "the gateway can't state %s: %s", json, answer.bodyText());
+    }
+
+    /** Must come before the cluster is founded. It then speaks Stripe's API with no rate limits, and the nodes have the connector. */
+    public void playStripe() {
+        gateway.playAs(new FakeStripe(WEBHOOK_SECRET));
+        rules = gateway.handler(this);
+        connector = new StripeConnector(WEBHOOK_SECRET);
+        setTerms("{\"rate\": 0, \"endpoint_rate\": 0}");
+        allowOneCapture();
+    }
+
+    /** If so, the nodes assume no time bounds of it. */
+    public boolean playsProvider() {
+        return connector != null;
+    }
+
+    /** Changes these of the terms of the provider that it plays. */
+    public void setTerms(String json) {
+        Response answer = control("PUT", "/sim/provider", json);
+        Violation.unless(answer.status() == 200, "the provider can't take %s: %s", json, answer.bodyText());
+    }
+
+    @Nullable
+    Connector connector() {
+        return connector;
     }
 
     public String account() {
@@ -245,6 +275,9 @@ public final class CardGateway implements Surroundings {
 
     /** The whole settlement feed, planted breaks included. It lets time pass, so it is not for use inside an event. */
     public String settlements() {
+        if (connector != null) {
+            return control("GET", "/sim/feed", "").bodyText();
+        }
         List<Response> answers = new ArrayList<>();
         Request request = Request.get("/v1/settlements?limit=100000", Headers.of("authorization", "Bearer " + KEY));
         world.exchange(handler, request, 5000, answers::add);
@@ -276,7 +309,38 @@ public final class CardGateway implements Surroundings {
         };
     }
 
+    /** Listeners expect the protocol, so with a connector they are shown what goes into that. */
+    HttpGateway.Endpoint watch(Machine caller, HttpGateway.Endpoint builtIn) {
+        return (request, timeoutMs, then) -> {
+            time.trace(() -> caller + " calls its connector: " + Client.describe(request));
+            listeners.forEach(listener -> listener.accept(caller, request));
+            exchanges.forEach(each -> each.asked(caller, request));
+            builtIn.send(request, timeoutMs, response -> {
+                time.trace(
+                        () -> "the connector answers " + caller + ": " + response.status() + ' ' + response.bodyText());
+                exchanges.forEach(each -> each.answered(caller, request, response));
+                then.accept(response);
+            });
+        };
+    }
+
+    private HttpGateway.Endpoint providerEndpoint(Machine caller, Loop loop) {
+        return (request, timeoutMs, then) -> {
+            time.trace(() -> caller + " calls the provider: " + Client.describe(request));
+            world.exchange(handler, request, timeoutMs, served -> {
+                Response response = rewriter.apply(request, served);
+                time.trace(
+                        () -> "the provider answers " + caller + ": " + response.status() + ' ' + response.bodyText());
+                Response sent = response.status() == 0 ? response : dated(response);
+                Machine.deliverHttp(loop, () -> then.accept(sent));
+            });
+        };
+    }
+
     HttpGateway.Endpoint endpoint(Machine caller, Loop loop) {
+        if (connector != null) {
+            return providerEndpoint(caller, loop);
+        }
         return (request, timeoutMs, then) -> {
             time.trace(() -> caller + " calls the gateway: " + Client.describe(request));
             listeners.forEach(listener -> listener.accept(caller, request));
@@ -302,6 +366,10 @@ public final class CardGateway implements Surroundings {
                 || response.status() == 0) {
             return response;
         }
+        return dated(response);
+    }
+
+    private Response dated(Response response) {
         List<String> fields = new ArrayList<>(List.of("date", HttpDates.format(nowUs() / 1000 + dateErrorMs)));
         response.headers()
                 .forEach((name, value) -> Collections.addAll(

@@ -183,7 +183,7 @@ public final class Machine {
             server = new Server(
                     config(consent),
                     host,
-                    (reactor, url) -> gatewayAt(url).watchingStarts(this, dialer.dial(reactor, url)),
+                    new WatchedDialer(world, this, dialer),
                     fronts.webhooks((reactor, _) -> world.receiver(loops.get(reactor))));
             consent.redeem(host, acceptDataLoss ? lossNames() : List.of());
             server.node().observeMessages(message -> started.spend(messageCostUs.applyAsLong(message)));
@@ -233,7 +233,8 @@ public final class Machine {
                         false),
                 new WebhookSecret(CardGateway.WEBHOOK_SECRET),
                 new Seal(clusterSecret),
-                false);
+                false,
+                world.gateway().connector());
     }
 
     /** For its next start. */

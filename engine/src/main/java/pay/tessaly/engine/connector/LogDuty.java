@@ -1,0 +1,129 @@
+package pay.tessaly.engine.connector;
+
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.cluster.statemachine.Decision;
+import pay.tessaly.cluster.statemachine.Leader;
+import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.part.Duty;
+import pay.tessaly.money.saga.Verdict;
+
+/**
+ * Serves the {@link TransactionLog}, and decides when to read the provider. Providers ration reads, so it looks every second only while
+ * money moves or someone waits. It then slows down to once in ten minutes. With the sweeps, that makes about 5,700 reads in an idle month.
+ */
+public final class LogDuty implements Duty {
+    static final int MAX_READ_ROWS = 10_000;
+
+    /** A hint stands for others that a node has held back, and for calls that are still running. */
+    private static final long WANTED_BEYOND_MS = 2000;
+
+    private static final long IDLE_PAUSE_MS = 600_000;
+
+    /** The pause is this much shorter than the quiet time before it. */
+    private static final int QUIET_PER_PAUSE = 8;
+
+    /** A second is read only when it is over, and its last transactions have had a moment to show. */
+    private static final long SETTLE_MS = 500;
+
+    /**
+     * One of the later readers.
+     *
+     * @param lagS it finds the transactions that were at most this late
+     * @param idleStepS how much time it reads at once where nothing has happened
+     */
+    private record Sweep(long lagS, long idleStepS) {}
+
+    /** The first is in time to keep a late transaction from opening a break. */
+    private static final List<Sweep> SWEEPS =
+            List.of(new Sweep(6, 3600), new Sweep(90, 7200), new Sweep(900, 10_800), new Sweep(90_000, 28_800));
+
+    private final Loop loop;
+    private final Leader leader;
+    private final TransactionLog log;
+    private final @Nullable ProviderLine line;
+    private List<LogReader> readers = List.of();
+    private String readAccount = "";
+
+    /** These are of the steady clock. A new leader counts as busy, since calls in doubt and restarted nodes wait for the feed. */
+    private long busyMs;
+
+    private long wantedMs;
+    private long askedMs = Long.MIN_VALUE / 2;
+
+    /** @param line null if the node has no connector */
+    public LogDuty(Reactor reactor, Leader leader, TransactionLog log, @Nullable ProviderLine line) {
+        this.leader = leader;
+        this.log = log;
+        this.line = line;
+        loop = reactor.loop();
+        busyMs = loop.nowMs();
+        wantedMs = busyMs;
+    }
+
+    @Override
+    public Decision admit(Decoder command) {
+        if (!(LogMessage.read(command) instanceof LogMessage.Begin)) {
+            throw new MalformedException("only the log's leader adds to it");
+        }
+        return Decision.COMMIT;
+    }
+
+    @Override
+    public void read(Decoder query, Consumer<Answer> reply) {
+        switch (LogMessage.read(query)) {
+            case LogMessage.Read(long afterSeq, int limit) ->
+                reply.accept(Answer.ok(
+                        log.read(new LogMessage.Read(Math.max(0, afterSeq), Math.min(limit, MAX_READ_ROWS)))));
+            case LogMessage.Hint(boolean isBusy) -> {
+                wantedMs = loop.nowMs();
+                busyMs = isBusy ? wantedMs : busyMs;
+                reply.accept(Answer.ok(Verdict.OK::writeReply));
+            }
+            case LogMessage.Begin _, LogMessage.Append _ -> throw new MalformedException("a command is no query");
+        }
+    }
+
+    @Override
+    public void tick() {
+        if (line == null || log.account().isEmpty() || leader.isDiskNearlyFull() || !line.leadsTo(log.account())) {
+            return;
+        }
+        if (!readAccount.equals(log.account())) {
+            readAccount = log.account();
+            readers = IntStream.range(0, TransactionLog.READERS)
+                    .mapToObj(index -> new LogReader(index, leader, log, line::list, () -> busyMs = loop.nowMs()))
+                    .toList();
+        }
+        long nowMs = loop.nowMs();
+        LogReader first = readers.getFirst();
+        boolean isWanted = first.askedUntilS() <= line.secondAt(wantedMs + WANTED_BEYOND_MS);
+        long pauseMs = isWanted ? 0 : Math.min((nowMs - busyMs) / QUIET_PER_PAUSE, IDLE_PAUSE_MS);
+        if (nowMs - askedMs >= pauseMs && line.secondAt(nowMs - SETTLE_MS) > first.askedUntilS()) {
+            askedMs = nowMs;
+            first.readUntil(line.secondAt(nowMs - SETTLE_MS));
+        }
+        for (int i = 0; i < SWEEPS.size() && leader.backlogMs() < YIELD_AT_BACKLOG_MS; i++) {
+            Sweep sweep = SWEEPS.get(i);
+            LogReader reader = readers.get(i + 1);
+            long toS = Math.min(line.secondAt(nowMs) - sweep.lagS, log.readUntilS(0));
+            boolean isQuiet = reader.askedUntilS() > line.secondAt(busyMs) + 1;
+            if (toS - reader.askedUntilS() >= (isQuiet ? sweep.idleStepS : sweep.lagS / 3)) {
+                reader.readUntil(toS);
+            }
+        }
+    }
+
+    @Override
+    public void end() {
+        if (line != null) {
+            line.close();
+        }
+    }
+}

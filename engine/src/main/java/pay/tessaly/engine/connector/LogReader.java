@@ -1,0 +1,132 @@
+package pay.tessaly.engine.connector;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import pay.tessaly.cluster.statemachine.Leader;
+
+/**
+ * Reads a provider's transactions in order of time, for one term of the log's leader. A list is newest first and can only be paged
+ * backwards, so a busy stretch is divided into windows. They are read side by side, and logged oldest first.
+ */
+final class LogReader {
+    /** A window is read only when it is among this many from the front, which bounds the requests and the rows in memory. */
+    private static final int LANES = 16;
+
+    private static final int PARTS = 4;
+    private static final int MAX_COMMAND_TRANSACTIONS = 500;
+    private static final long FIRST_TIMEOUT_MS = 2000;
+    private static final long MAX_TIMEOUT_MS = 30_000;
+    private static final long FIRST_PAUSE_MS = 125;
+    private static final int MAX_DOUBLINGS = 7;
+
+    /** Makes one request for a page. */
+    interface Source {
+        void list(long fromS, long toS, String after, long timeoutMs, Consumer<Connector.Page> then, Runnable failed);
+    }
+
+    private static final class Window {
+        final long fromS;
+        final long toS;
+        final List<Transaction> newestFirst = new ArrayList<>();
+        boolean isStarted;
+        boolean isDone;
+
+        Window(long fromS, long toS) {
+            this.fromS = fromS;
+            this.toS = toS;
+        }
+    }
+
+    private final int index;
+    private final String account;
+    private final Leader leader;
+    private final TransactionLog log;
+    private final Source source;
+    private final Runnable onNews;
+    private final List<Window> windows = new ArrayList<>();
+    private long askedUntilS;
+
+    /** @param onNews runs when it has found a transaction that the log lacks */
+    LogReader(int index, Leader leader, TransactionLog log, Source source, Runnable onNews) {
+        this.index = index;
+        this.leader = leader;
+        this.log = log;
+        this.source = source;
+        this.onNews = onNews;
+        account = log.account();
+        askedUntilS = log.readUntilS(index);
+    }
+
+    long askedUntilS() {
+        return askedUntilS;
+    }
+
+    /** Does nothing while it is far behind, and then takes all the time that has passed as one window. */
+    void readUntil(long toS) {
+        if (toS > askedUntilS && windows.size() < LANES) {
+            windows.add(new Window(askedUntilS, toS));
+            askedUntilS = toS;
+            goOn();
+        }
+    }
+
+    private void goOn() {
+        while (!windows.isEmpty() && windows.getFirst().isDone) {
+            append(windows.removeFirst());
+        }
+        for (Window window : List.copyOf(windows.subList(0, Math.min(LANES, windows.size())))) {
+            if (!window.isStarted) {
+                window.isStarted = true;
+                read(window, "", 0);
+            }
+        }
+    }
+
+    private void read(Window window, String after, int failures) {
+        int doublings = Math.min(failures, MAX_DOUBLINGS);
+        source.list(
+                window.fromS,
+                window.toS,
+                after,
+                Math.min(FIRST_TIMEOUT_MS << doublings, MAX_TIMEOUT_MS),
+                page -> leader.ifLeading(() -> take(window, page)),
+                () -> leader.later(FIRST_PAUSE_MS << doublings, () -> read(window, after, failures + 1)));
+    }
+
+    private void take(Window window, Connector.Page page) {
+        long spanS = window.toS - window.fromS;
+        if (!page.next().isEmpty() && spanS > 1) {
+            int at = windows.indexOf(window);
+            windows.remove(at);
+            long partS = Math.ceilDiv(spanS, PARTS);
+            for (long fromS = window.fromS; fromS < window.toS; fromS += partS) {
+                windows.add(at++, new Window(fromS, Math.min(fromS + partS, window.toS)));
+            }
+        } else {
+            window.newestFirst.addAll(page.transactions());
+            window.isDone = page.next().isEmpty();
+            if (!window.isDone) {
+                read(window, page.next(), 0);
+            }
+        }
+        goOn();
+    }
+
+    /** Only the last command moves the reader's time, or the log would seem whole without the rest. */
+    private void append(Window window) {
+        List<Transaction> news = window.newestFirst.reversed().stream()
+                .filter(each -> !log.has(each))
+                .toList();
+        int from = 0;
+        do {
+            int to = Math.min(news.size(), from + MAX_COMMAND_TRANSACTIONS);
+            long reachedS = to == news.size() ? window.toS : window.fromS;
+            leader.propose(new LogMessage.Append(account, index, window.fromS, reachedS, news.subList(from, to)));
+            from = to;
+        } while (from < news.size());
+        if (!news.isEmpty()) {
+            onNews.run();
+        }
+    }
+}

@@ -1,0 +1,21 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0" xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+    xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>pay.tessaly</groupId>
+    <artifactId>tessaly-pay</artifactId>
+    <version>0.7.0</version>
+  </parent>
+
+  <artifactId>tessaly-stripe</artifactId>
+  <description>The connector for Stripe.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>pay.tessaly</groupId>
+      <artifactId>tessaly-engine</artifactId>
+    </dependency>
+  </dependencies>
+</project>

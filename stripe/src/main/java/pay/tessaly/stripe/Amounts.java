@@ -1,0 +1,36 @@
+package pay.tessaly.stripe;
+
+import java.util.Locale;
+import tools.jackson.databind.JsonNode;
+
+/** Stripe writes ISK and UGX with two decimals, which ISO 4217 doesn't give them, and MGA with none, where that gives it two. */
+final class Amounts {
+    private Amounts() {}
+
+    /** Whether Stripe can express it. */
+    static boolean fits(long amount, String currency) {
+        return !currency.equals("MGA") || amount % 100 == 0;
+    }
+
+    static long toStripe(long amount, String currency) {
+        return switch (currency) {
+            case "ISK", "UGX" -> Math.multiplyExact(amount, 100);
+            case "MGA" -> amount / 100;
+            default -> amount;
+        };
+    }
+
+    static String currencyOf(JsonNode object) {
+        return object.path("currency").asString("").toUpperCase(Locale.ROOT);
+    }
+
+    /** One of the object's amounts. A fee may have a fraction of a krona or a shilling, which is rounded. */
+    static long in(JsonNode object, String field) {
+        long amount = object.path(field).asLong(0);
+        return switch (currencyOf(object)) {
+            case "ISK", "UGX" -> Math.round(amount / 100.0);
+            case "MGA" -> amount * 100;
+            default -> amount;
+        };
+    }
+}

@@ -1,0 +1,180 @@
+package pay.tessaly.stripe;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.engine.connector.Errand;
+import pay.tessaly.engine.connector.Errand.Failure;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+import tools.jackson.core.JacksonException;
+import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+
+/**
+ * Makes one errand's requests, and fails it on every answer that means the same for all calls. No body is ever logged, since an
+ * intent's holds its client secret, and an error's may repeat a key or a card.
+ */
+record Api(Errand errand) {
+    /** A call that is open during an upgrade is repeated by the new build, so a new version must leave every request's body as it is. */
+    static final String VERSION = "2026-09-30.endive";
+
+    private static final Logger LOG = LoggerFactory.getLogger(Api.class);
+    private static final int LOCK_TRIES = 4;
+    private static final long FIRST_LOCK_PAUSE_MS = 50;
+
+    /**
+     * A success, a 400, 402 or 404 that Stripe has explained, or its own 500.
+     *
+     * @param isStored whether Stripe has said that it is what the key gave before, and so what the key will always give
+     */
+    record Answer(int status, JsonNode body, boolean isStored) {
+        boolean is(String object) {
+            return status == 200 && body.path("object").asString("").equals(object);
+        }
+
+        JsonNode error() {
+            return body.path("error");
+        }
+
+        boolean isRefusal() {
+            return status / 100 == 4;
+        }
+    }
+
+    /** The most exact of an error's names. */
+    static String codeOf(JsonNode error, String otherwise) {
+        return error.path("decline_code").asString(error.path("code").asString(otherwise));
+    }
+
+    /** Whether it can stand in a path. An operator may type one, and a row may be garbled. */
+    static boolean isId(String text) {
+        return text.matches("[a-z]{2,4}_\\w{1,250}");
+    }
+
+    /** For a write that the object's state keeps from happening twice. A fixed key would only store a 500 for good. */
+    void post(String path, Form form, Consumer<Answer> then) {
+        byte[] key = new byte[16];
+        errand.random().nextBytes(key);
+        post(path, form, HexFormat.of().formatHex(key), then);
+    }
+
+    void post(String path, Form form, String key, Consumer<Answer> then) {
+        Headers headers = Headers.of(
+                "authorization",
+                "Bearer " + errand.secret(),
+                "stripe-version",
+                VERSION,
+                "content-type",
+                "application/x-www-form-urlencoded",
+                "idempotency-key",
+                key);
+        send(new Request("POST", "/v1/" + path, headers, form.encoded().getBytes(UTF_8)), 1, then);
+    }
+
+    /** Gives an object of this kind, or fails. */
+    void get(String path, Form form, String object, Consumer<JsonNode> then) {
+        Headers headers = Headers.of("authorization", "Bearer " + errand.secret(), "stripe-version", VERSION);
+        String query = form.encoded().isEmpty() ? "" : '?' + form.encoded();
+        send(Request.get("/v1/" + path + query, headers), 1, answer -> {
+            if (answer.is(object)
+                    && (!object.equals("list") || answer.body.path("data").isArray())) {
+                then.accept(answer.body);
+            } else if (answer.status == 404 && codeOf(answer.error(), "").equals("resource_missing")) {
+                errand.fail(Failure.NO_SUCH_OPERATION);
+            } else {
+                errand.fail(Failure.UNKNOWN);
+            }
+        });
+    }
+
+    /** Gives all of a short list, oldest first. */
+    void listAll(String path, Function<Form, Form> filter, Consumer<List<JsonNode>> then) {
+        listOn(path, filter, "", new ArrayList<>(), then);
+    }
+
+    private void listOn(
+            String path,
+            Function<Form, Form> filter,
+            String after,
+            List<JsonNode> found,
+            Consumer<List<JsonNode>> then) {
+        get(path, filter.apply(Form.pageAfter(after)), "list", page -> {
+            page.path("data").forEach(found::add);
+            if (cursorAfter(page).isEmpty()) {
+                then.accept(found.reversed());
+            } else {
+                listOn(path, filter, cursorAfter(page), found, then);
+            }
+        });
+    }
+
+    /** Empty after the last page. */
+    static String cursorAfter(JsonNode page) {
+        JsonNode data = page.path("data");
+        return page.path("has_more").asBoolean(false)
+                ? data.path(data.size() - 1).path("id").asString("")
+                : "";
+    }
+
+    /** A field that names another object holds its id, or the whole object if it was expanded. */
+    static String idIn(JsonNode field) {
+        return field.isObject() ? field.path("id").asString("") : field.asString("");
+    }
+
+    private void send(Request request, int tries, Consumer<Answer> then) {
+        errand.send(request, response -> {
+            JsonNode body = parse(response);
+            JsonNode error = body.path("error");
+            int status = response.status();
+            if (status == 429 && codeOf(error, "").equals("lock_timeout")) {
+                // It is no sign of too many requests, so it mustn't slow the other payments down.
+                if (tries == LOCK_TRIES
+                        || !errand.after(FIRST_LOCK_PAUSE_MS << tries, () -> send(request, tries + 1, then))) {
+                    errand.fail(Failure.BUSY);
+                }
+            } else if (error.path("type").asString("").equals("idempotency_error")) {
+                errand.fail(status == 409 ? Failure.BUSY : Failure.REJECTED);
+            } else if ((status == 200 && body.isObject())
+                    || (error.isObject() && List.of(400, 402, 404, 500).contains(status))) {
+                then.accept(new Answer(
+                        status, body, "true".equals(response.headers().get("idempotent-replayed"))));
+            } else {
+                errand.fail(failureOf(request, response));
+            }
+        });
+    }
+
+    /** Stripe's 502, 503 and 504 don't say that nothing was done. */
+    private static Failure failureOf(Request request, Response response) {
+        return switch (response.status()) {
+            case 401 -> Failure.KEY_REFUSED;
+            case 403 -> {
+                LOG.warn(
+                        "the Stripe key lacks the permission for {} {}",
+                        request.method(),
+                        request.target().split("\\?", 2)[0]);
+                yield Failure.REJECTED;
+            }
+            case 409 -> Failure.BUSY;
+            case 429 -> Failure.THROTTLED;
+            default -> response.equals(Response.NOT_SENT) ? Failure.NOT_SENT : Failure.UNKNOWN;
+        };
+    }
+
+    private static JsonNode parse(Response response) {
+        try {
+            return Json.MAPPER.readTree(response.body());
+        } catch (JacksonException _) {
+            return MissingNode.getInstance();
+        }
+    }
+}

@@ -1,0 +1,206 @@
+package pay.tessaly.stripe;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Consumer;
+import pay.tessaly.engine.connector.Connector.Order;
+import pay.tessaly.engine.connector.Errand.Failure;
+import pay.tessaly.engine.connector.Operation;
+import pay.tessaly.engine.gateway.References;
+import tools.jackson.databind.JsonNode;
+
+/**
+ * Authorizes, captures and voids. Stripe confirms an intent at most once and captures it at most once, so these calls may be repeated
+ * at any time. Only making the intent rests on a key, and that moves no money.
+ */
+record Intents(Api api) {
+    /** After so many keys have stored a 500, the authorization is declined. */
+    private static final int MAX_KEYS = 8;
+
+    private static final String CHARGE = "latest_charge";
+
+    /**
+     * An intent is made unconfirmed, and confirmed by a second request. If one request did both and stored a 500, Stripe might complete
+     * it later, beside the hold of the next key. An intent that is made late is never confirmed, since nobody knows its id.
+     */
+    void authorize(Order order, Consumer<Operation> then) {
+        if (Amounts.fits(order.amount(), order.currency())) {
+            make(order, 1, then);
+        } else {
+            then.accept(Operation.refused(order, "amount_not_whole"));
+        }
+    }
+
+    private void make(Order order, int number, Consumer<Operation> then) {
+        api.post("payment_intents", creation(order), order.key() + '/' + number, made -> {
+            if (made.is(Intent.OBJECT) && Labels.OWN.reference(made.body()).equals(order.reference())) {
+                String id = Api.idIn(made.body());
+                if (made.isStored()) {
+                    // A replay shows the intent as it was, and a second confirmation would start a challenge anew.
+                    read(id, intent -> confirmIfNew(order, intent, then));
+                } else {
+                    confirm(order, id, then);
+                }
+            } else if (made.isRefusal()) {
+                then.accept(Operation.refused(order, Api.codeOf(made.error(), "invalid_request")));
+            } else if (made.status() != 500 || !made.isStored()) {
+                api.errand().fail(Failure.UNKNOWN);
+            } else if (number < MAX_KEYS) {
+                make(order, number + 1, then);
+            } else {
+                then.accept(Operation.refused(order, "provider_error"));
+            }
+        });
+    }
+
+    /** The card is given only here. A decline takes it from the intent, so no repeat of the confirmation can try it again. */
+    private static Form creation(Order order) {
+        int colon = order.subject().indexOf(':');
+        return Labels.OWN
+                .add(order, new Form())
+                .with(Labels.OWN.field(Intent.CHALLENGEABLE), order.returnUrl().isEmpty() ? "" : "true")
+                .with("amount", Amounts.toStripe(order.amount(), order.currency()))
+                .with("currency", order.currency().toLowerCase(Locale.ROOT))
+                .with("capture_method", "manual")
+                .with("allowed_payment_method_types[]", "card")
+                .with("customer", order.subject().substring(0, Math.max(0, colon)))
+                .with("payment_method", order.subject().substring(colon + 1))
+                .with("transfer_group", Labels.groupOf(References.checkoutOf(order.reference())));
+    }
+
+    private void confirmIfNew(Order order, Intent intent, Consumer<Operation> then) {
+        if (intent.is("requires_confirmation")) {
+            confirm(order, intent.id(), then);
+        } else {
+            showHold(intent, then);
+        }
+    }
+
+    private void confirm(Order order, String id, Consumer<Operation> then) {
+        Form form = new Form()
+                .with("return_url", order.returnUrl())
+                .with("error_on_requires_action", order.returnUrl().isEmpty() ? "true" : "");
+        change(id, "confirm", form, (intent, refusal) -> {
+            if (intent.is("requires_confirmation")) {
+                // A copy that is held up could still confirm it.
+                cancel(id, ended -> then.accept(declined(ended.authorization(), refusal)));
+            } else {
+                showHold(intent, then);
+            }
+        });
+    }
+
+    /** Before it says that an authorization is declined, it makes sure that no hold can follow. */
+    void showHold(Intent intent, Consumer<Operation> then) {
+        if (intent.isLeftOpen()) {
+            String code = Api.codeOf(intent.json().path("last_payment_error"), "authentication_required");
+            cancel(intent.id(), ended -> then.accept(declined(ended.authorization(), code)));
+        } else {
+            then.accept(intent.authorization());
+        }
+    }
+
+    private static Operation declined(Operation asked, String code) {
+        return asked.with(new Operation.Declined(code));
+    }
+
+    void capture(Order order, Consumer<Operation> then) {
+        Form form = Labels.CAPTURE
+                .add(order, new Form())
+                .with("amount_to_capture", Amounts.toStripe(order.amount(), order.currency()));
+        Consumer<String> giveUp = code -> cancel(
+                order.subject(),
+                ended -> then.accept(ended.isCaptured() ? ended.capture() : Operation.refused(order, code)));
+        if (!Amounts.fits(order.amount(), order.currency())) {
+            giveUp.accept("amount_not_whole");
+            return;
+        }
+        change(order.subject(), "capture", form, (intent, refusal) -> {
+            if (intent.isCaptured()) {
+                then.accept(intent.capture());
+            } else if (intent.isCanceled()) {
+                then.accept(Operation.refused(order, "authorization_canceled"));
+            } else if (refusal.isEmpty() || intent.is("processing")) {
+                api.errand().fail(Failure.BUSY);
+            } else {
+                // Until the intent is canceled, a copy that is held up or a stored 500 could still capture it.
+                giveUp.accept(refusal);
+            }
+        });
+    }
+
+    void release(Order order, Consumer<Operation> then) {
+        cancel(order.subject(), ended -> then.accept(ended.voided(order.reference(), order.metadata())));
+    }
+
+    /** Gives the intent once it is canceled or captured. */
+    private void cancel(String id, Consumer<Intent> then) {
+        change(id, "cancel", new Form(), (intent, _) -> {
+            if (intent.isCanceled() || intent.isCaptured()) {
+                then.accept(intent);
+            } else {
+                api.errand().fail(Failure.BUSY);
+            }
+        });
+    }
+
+    private interface Changed {
+        /** @param refusal the error's code, or empty if Stripe did as it was asked */
+        void accept(Intent intent, String refusal);
+    }
+
+    /** Whatever Stripe refuses, the intent's state says what has happened. An error shows it, but without the charge. */
+    private void change(String id, String verb, Form form, Changed then) {
+        if (!Api.isId(id)) {
+            api.errand().fail(Failure.REJECTED);
+            return;
+        }
+        api.post("payment_intents/" + id + '/' + verb, form.expanding(CHARGE), answer -> {
+            JsonNode shown = answer.error().path(Intent.OBJECT);
+            String code = Api.codeOf(answer.error(), "invalid_request");
+            if (answer.is(Intent.OBJECT) && Api.idIn(answer.body()).equals(id)) {
+                then.accept(new Intent(answer.body()), "");
+            } else if (!answer.isRefusal()) {
+                api.errand().fail(Failure.UNKNOWN);
+            } else if (Api.idIn(shown).equals(id) && new Intent(shown).is("requires_payment_method")) {
+                then.accept(new Intent(shown), code);
+            } else {
+                read(id, intent -> then.accept(intent, code));
+            }
+        });
+    }
+
+    void read(String id, Consumer<Intent> then) {
+        api.get("payment_intents/" + id, new Form().expanding(CHARGE), Intent.OBJECT, json -> {
+            if (Api.idIn(json).equals(id)) {
+                then.accept(new Intent(json));
+            } else {
+                api.errand().fail(Failure.UNKNOWN);
+            }
+        });
+    }
+
+    void readCharge(String id, Consumer<Intent> then) {
+        api.get(
+                "charges/" + id,
+                new Form().expanding(Intent.OBJECT),
+                "charge",
+                charge -> then.accept(ofCharge(charge)));
+    }
+
+    /** Those of the reference's checkout that have been put to the card's issuer, oldest first. One that waits for its shopper hasn't. */
+    void ofCheckout(String reference, Consumer<List<Intent>> then) {
+        String group = Labels.groupOf(References.checkoutOf(reference));
+        api.listAll(
+                "charges",
+                form -> form.with("transfer_group", group).expanding("data." + Intent.OBJECT),
+                charges -> then.accept(charges.stream()
+                        .map(Intents::ofCharge)
+                        .filter(intent -> Api.idIn(intent.json().path(CHARGE)).equals(Api.idIn(intent.charge())))
+                        .toList()));
+    }
+
+    private static Intent ofCharge(JsonNode charge) {
+        return new Intent(charge.path(Intent.OBJECT), charge);
+    }
+}

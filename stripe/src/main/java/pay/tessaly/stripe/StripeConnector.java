@@ -1,0 +1,202 @@
+package pay.tessaly.stripe;
+
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.engine.connector.Connector;
+import pay.tessaly.engine.connector.Errand;
+import pay.tessaly.engine.connector.Errand.Failure;
+import pay.tessaly.engine.connector.Operation;
+import pay.tessaly.engine.gateway.OpenHolds;
+import pay.tessaly.engine.gateway.References;
+import pay.tessaly.http.Request;
+import pay.tessaly.money.saga.OperationRef;
+import tools.jackson.databind.JsonNode;
+
+/** Takes card payments into a platform's Stripe account, and pays sellers by transfers to their connected accounts. */
+public final class StripeConnector implements Connector {
+    private static final Logger LOG = LoggerFactory.getLogger(StripeConnector.class);
+
+    /** The node sends a key again for half of this. */
+    private static final long KEY_TTL_MS = 86_400_000;
+
+    /** No card's hold lasts longer. */
+    private static final long LONGEST_HOLD_S = 31 * 86_400;
+
+    private final Events events;
+
+    /** @param webhookSecret empty if Stripe sends no events */
+    public StripeConnector(String webhookSecret) {
+        events = new Events(webhookSecret);
+    }
+
+    @Override
+    public String name() {
+        return "stripe";
+    }
+
+    @Override
+    public long keyTtlMs() {
+        return KEY_TTL_MS;
+    }
+
+    /** An account settles in its default currency, in those of its bank accounts, and in any of which it has a balance. */
+    @Override
+    public void account(Errand errand, Consumer<Account> then) {
+        var api = new Api(errand);
+        api.get(
+                "account",
+                new Form(),
+                "account",
+                account -> api.get("balance", new Form(), "balance", balance -> {
+                    Set<String> currencies = new TreeSet<>(
+                            Set.of(account.path("default_currency").asString("").toUpperCase(Locale.ROOT)));
+                    for (JsonNode list : List.of(
+                            balance.path("available"),
+                            balance.path("pending"),
+                            account.at("/external_accounts/data"))) {
+                        list.forEach(each -> currencies.add(Amounts.currencyOf(each)));
+                    }
+                    if (!account.at("/settings/payouts/schedule/interval")
+                            .asString("manual")
+                            .equals("manual")) {
+                        LOG.warn(
+                                "Stripe pays this account's balance to its bank by itself, which leaves nothing for sellers; make its payouts manual");
+                    }
+                    then.accept(new Account(
+                            Api.idIn(account) + (balance.path("livemode").asBoolean(false) ? ":live" : ":test"),
+                            currencies));
+                }));
+    }
+
+    @Override
+    public void create(Errand errand, Order order, Consumer<Operation> then) {
+        var api = new Api(errand);
+        switch (order.type()) {
+            case "authorization" -> new Intents(api).authorize(order, then);
+            case "capture" -> new Intents(api).capture(order, then);
+            case "void" -> new Intents(api).release(order, then);
+            case "refund" -> new Outflows(api).refund(order, then);
+            case "payout" -> new Outflows(api).transfer(order, then);
+            default -> errand.fail(Failure.REJECTED);
+        }
+    }
+
+    @Override
+    public void read(Errand errand, String id, Consumer<Operation> then) {
+        var api = new Api(errand);
+        var intents = new Intents(api);
+        switch (Api.isId(id) ? id.substring(0, id.indexOf('_')) : "") {
+            case "pi" -> intents.read(id, intent -> intents.showHold(intent, then));
+            case "ch", "py" ->
+                intents.readCharge(id, intent -> {
+                    if (intent.isCaptured()) {
+                        then.accept(intent.capture());
+                    } else {
+                        errand.fail(Failure.NO_SUCH_OPERATION);
+                    }
+                });
+            case "re", "pyr" ->
+                api.get("refunds/" + id, new Form(), "refund", json -> then.accept(Outflows.refundIn(json)));
+            case "tr" ->
+                api.get("transfers/" + id, new Form(), "transfer", json -> then.accept(Outflows.transferIn(json)));
+            default -> errand.fail(Failure.NO_SUCH_OPERATION);
+        }
+    }
+
+    @Override
+    public void search(Errand errand, String reference, Consumer<List<Operation>> then) {
+        var api = new Api(errand);
+        var intents = new Intents(api);
+        List<Operation> found = new ArrayList<>();
+        Runnable answer = () -> then.accept(found.stream()
+                .filter(each -> each.reference().equals(reference))
+                .toList());
+        OperationRef ref = References.parseAny(reference);
+        if (ref == null) {
+            answer.run();
+        } else if (ref.kind() == OperationRef.Kind.PAYOUT) {
+            api.listAll("transfers", form -> form.with("transfer_group", Labels.groupOf(reference)), transfers -> {
+                transfers.forEach(each -> found.add(Outflows.transferIn(each)));
+                answer.run();
+            });
+        } else {
+            intents.ofCheckout(
+                    reference,
+                    all -> inTurn(all.iterator(), answer, (intent, next) -> {
+                        Consumer<List<Operation>> add = shown -> {
+                            found.addAll(shown);
+                            next.run();
+                        };
+                        switch (ref.kind()) {
+                            case AUTHORIZATION -> intents.showHold(intent, hold -> add.accept(List.of(hold)));
+                            case CAPTURE -> add.accept(intent.isCaptured() ? List.of(intent.capture()) : List.of());
+                            // Among several intents, nothing tells which void canceled which. The node then repeats its
+                            // own, which is harmless.
+                            case VOID ->
+                                add.accept(
+                                        all.size() == 1
+                                                        && intent.isCanceled()
+                                                        && ref.part().isEmpty()
+                                                ? List.of(intent.voided(reference, Map.of()))
+                                                : List.of());
+                            default -> refundsOf(api, intent, add);
+                        }
+                    }));
+        }
+    }
+
+    private static void refundsOf(Api api, Intent intent, Consumer<List<Operation>> then) {
+        if (intent.isCaptured()) {
+            api.listAll(
+                    "refunds",
+                    form -> form.with("charge", Api.idIn(intent.charge())),
+                    refunds ->
+                            then.accept(refunds.stream().map(Outflows::refundIn).toList()));
+        } else {
+            then.accept(List.of());
+        }
+    }
+
+    private static <T> void inTurn(Iterator<T> items, Runnable afterAll, BiConsumer<T, Runnable> step) {
+        if (items.hasNext()) {
+            step.accept(items.next(), () -> inTurn(items, afterAll, step));
+        } else {
+            afterAll.run();
+        }
+    }
+
+    @Override
+    public void holds(Errand errand, String after, Consumer<OpenHolds> then) {
+        Form form = Form.pageAfter(after).with("created[gte]", errand.nowMs() / 1000 - LONGEST_HOLD_S);
+        new Api(errand).get("payment_intents", form, "list", page -> {
+            List<String> references = page.path("data")
+                    .valueStream()
+                    .map(Intent::new)
+                    .filter(intent ->
+                            intent.is("requires_capture") && !intent.reference().isEmpty())
+                    .map(Intent::reference)
+                    .toList();
+            then.accept(new OpenHolds(references, Api.cursorAfter(page)));
+        });
+    }
+
+    @Override
+    public void transactions(Errand errand, long fromS, long toS, String after, Consumer<Page> then) {
+        new Transactions(new Api(errand)).list(fromS, toS, after, then);
+    }
+
+    @Override
+    public @Nullable Subject subjectOf(Request event, long wallMs) {
+        return events.subjectOf(event, wallMs);
+    }
+}

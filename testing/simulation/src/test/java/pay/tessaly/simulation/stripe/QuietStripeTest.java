@@ -1,0 +1,125 @@
+package pay.tessaly.simulation.stripe;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.engine.backup.CutOrder;
+import pay.tessaly.engine.connector.LogShard;
+import pay.tessaly.engine.json.Json;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.World;
+
+/** What takes a cluster at Stripe a long time, or needs no faults of its nodes. */
+class QuietStripeTest {
+    private static final long MINUTE_MS = 60_000;
+    private static final String ORDER =
+            "{'shopper': 'u', 'currency': '%s', 'payment_method': 'pm_card_visa', 'legs': [{'seller': 's1', 'amount': 900, 'fee': 200}]}";
+
+    private final Timeline time = new Timeline(1, null);
+
+    private World found(int checkoutShards, long keyTtlMs) {
+        var world = new World(
+                time,
+                Shape.small(time)
+                        .withNodes(3, 0)
+                        .withReplicas(3, 3)
+                        .withShards(checkoutShards, 1)
+                        .withKeyTtlMs(keyTtlMs));
+        world.gateway().playStripe();
+        world.found();
+        new ConnectedSellers(world);
+        assertThat(put(world, "/v1/checkouts/c?wait=9", ORDER.formatted("USD")).text("status"))
+                .isEqualTo("completed");
+        return world;
+    }
+
+    private static Reply put(World world, String target, String json) {
+        return world.client().await("PUT", target, json.replace('\'', '"'));
+    }
+
+    private static long reads(World world) {
+        return Json.MAPPER
+                .readTree(world.gateway().control("GET", "/sim/provider", "").body())
+                .path("reads")
+                .asLong();
+    }
+
+    /** Stripe allows 10,000 a month, which is 13 an hour. */
+    @Test
+    void anIdleClusterStaysWithinItsReadsAndStillBooksADispute() {
+        World world = found(1, 86_400_000);
+        time.passMs(90 * MINUTE_MS);
+        long before = reads(world);
+        time.passMs(60 * MINUTE_MS);
+        assertThat(reads(world) - before).isBetween(6L, 10L);
+
+        world.gateway().control("PUT", "/sim/schedule", "{\"timeline\": [{\"lose_callback\": 1}]}");
+        world.gateway().control("POST", "/sim/chargebacks", "{\"count\": 1}");
+        world.client().get("/v1/reconciliation?refresh=true");
+        time.passMs(8000);
+        assertThat(world.client()
+                        .get("/v1/checkouts/c")
+                        .at("/legs/0/charged_back")
+                        .asLong())
+                .isEqualTo(900);
+    }
+
+    @Test
+    void aStoredErrorThatIsCompletedLongAfterItsKeyIsForgottenPaysOnce() {
+        World world = found(1, 2 * MINUTE_MS);
+        world.gateway().control("PUT", "/sim/breaches", "{\"error_completes_ms\": %d}".formatted(10 * MINUTE_MS));
+        world.gateway().setWeather(Weather.parse("{\"error_500_before\": 1}"));
+        List<String> paths = List.of("/v1/checkouts/c/refunds/r", "/v1/sellers/s1/payouts/p");
+        put(world, paths.getFirst(), "{'seller': 's1', 'amount': 100}");
+        put(world, paths.getLast(), "{'currency': 'USD', 'amount': 200}");
+        time.passMs(1000);
+        world.gateway().setWeather(Weather.INSTANT);
+        time.passMs(4 * MINUTE_MS);
+        world.machines().forEach(machine -> {
+            machine.kill();
+            machine.start();
+        });
+        time.passMs(4 * MINUTE_MS);
+        assertThat(paths)
+                .allMatch(path ->
+                        world.client().get(path).path("status").asString().equals("pending"));
+
+        time.passMs(15 * MINUTE_MS);
+        assertThat(paths)
+                .map(path -> world.client().get(path).path("status").asString())
+                .containsExactly("succeeded", "paid");
+        assertThat(world.gateway().operations())
+                .map(OperationRecord::type)
+                .containsOnlyOnce(OperationType.REFUND, OperationType.PAYOUT);
+    }
+
+    @Test
+    void whatStripeCantDoIsRefusedByName() {
+        World world = found(2, 86_400_000);
+        assertThat(put(world, "/v1/checkouts/francs?wait=9", ORDER.formatted("CHF"))
+                        .text("decline_code"))
+                .isEqualTo("currency_not_settled");
+        put(world, "/v1/checkouts/bo?wait=9", ORDER.formatted("USD").replace("s1", "bo"));
+        assertThat(put(world, "/v1/sellers/bo/payouts/p?wait=9", "{'currency': 'USD', 'amount': 100}")
+                        .text("decline_code"))
+                .isEqualTo("no_destination");
+        world.gateway().setTerms("{\"pending_ms\": 86400000}");
+        put(world, "/v1/checkouts/fresh?wait=9", ORDER.formatted("EUR"));
+        assertThat(put(world, "/v1/sellers/s1/payouts/p?wait=9", "{'currency': 'EUR', 'amount': 100}")
+                        .text("decline_code"))
+                .isEqualTo("balance_insufficient");
+        assertThat(put(world, "/v1/gateways/second", "{'url': 'https://gateway-1', 'key': 'k'}")
+                        .text("code"))
+                .isEqualTo("one_gateway");
+
+        Placement placement = world.placement().orElseThrow();
+        assertThat(CutOrder.of(placement).getLast()).containsExactly(LogShard.in(placement));
+    }
+}
