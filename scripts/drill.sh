@@ -474,20 +474,19 @@ checkout_mb() {
 
 # The sale's audit would take as long again, so it is cut short, and `verify` checks the books.
 drill_full_books() {
-  local began_ms checkouts
+  local began_ms checkouts=0
   found_cluster 3
   old_orders place 0 2000 1000 2000 >/dev/null
-  start_sale "$HOLD_S" 0 1 2 3
-  at $((HOLD_S * 2 / 3))
+  sell_unaudited "$HOLD_S"
   take_backup first
-  at $((HOLD_S + 1))
-  kill -9 "${pids[load]}"
-  checkouts=$(tr -d , <"$folder/load.log" | awk '$5 == "accepted" { sum += $6 } END { print sum }')
-  sleep "${SETTLE_S:-20}"
+  RAMP_S=1 WARM_S=1 sell_unaudited $((HOLD_S / 4))
+  # The funds that are still pending are released meanwhile.
+  sleep "${SETTLE_S:-16}"
+  echo "n1's shard workers have used $(thread_ticks 1 | awk '$1 == "shard" { print $2 / 100 }') s of CPU, and all its threads $(($(cpu_ticks 1) / 100)) s"
   echo "$checkouts accepted submits: $(history_mb 1) MB of history, and on the disk$(for part in history segments index; do
     printf ' %s %s MB' "$part" "$(du -cB 1000000 "$folder"/n1/shards/*/$part 2>/dev/null | tail -n 1 | cut -f 1)"
   done)"
-  if "$tpay" backup --help | grep -q -e --since; then take_backup second --since "$folder/first"; fi
+  if [[ -d $folder/first/shards/1/segments ]]; then take_backup second --since "$folder/first"; fi
   sync
   find "$folder"/n[123]/shards -type f -exec dd if={} iflag=nocache count=0 status=none \;
   echo "uncached: $(old_orders read 0 2000 100 200)"
@@ -502,6 +501,15 @@ drill_full_books() {
   echo "n3 is rebuilt after $(($(now_ms) - began_ms)) ms, with $(du -sB 1000000 "$folder/n3/shards" | cut -f 1) MB"
   [[ -n ${NO_VERIFY:-} ]] || "$tpay" verify --url "$(url 1)" 2>/dev/null | tail -n 1
   exit
+}
+
+# sell_unaudited SECONDS: adds to $checkouts.
+sell_unaudited() {
+  start_sale "$1" 0 1 2 3
+  at $(($1 + 1))
+  kill -9 "${pids[load]}"
+  wait "${pids[load]}" 2>/dev/null || true
+  checkouts=$((checkouts + $(tr -d , <"$folder/load.log" | awk '$5 == "accepted" { sum += $6 } END { print sum }')))
 }
 
 # take_backup NAME OPTION...: it is given up after BACKUP_S.

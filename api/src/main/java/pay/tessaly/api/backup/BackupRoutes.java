@@ -1,5 +1,7 @@
 package pay.tessaly.api.backup;
 
+import pay.tessaly.http.Response;
+import pay.tessaly.http.Headers;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.Iterator;
@@ -32,7 +34,7 @@ import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.recovery.LaterGateways;
 import pay.tessaly.engine.shard.ShardKinds;
 
-/** The calls that {@code tpay backup} makes. Each answers with binary {@code data}, in base64. */
+/** The calls that {@code tpay backup} makes. Each answers with binary {@code data}, in base64, or with the bytes alone if {@code format=binary} asks for that. */
 public final class BackupRoutes {
     private static final Logger LOG = LoggerFactory.getLogger(BackupRoutes.class);
 
@@ -131,7 +133,7 @@ public final class BackupRoutes {
     /** A history is the same on every replica, so any that has got far enough will do. */
     private static void history(Exchange exchange) {
         replica(exchange)
-                .historyIfValid(
+                .historyInTurn(
                         number(exchange, "from"),
                         records -> exchange.run(() -> {
                             if (records == null || records.length == 0) {
@@ -201,6 +203,10 @@ public final class BackupRoutes {
     }
 
     private static void answer(Exchange exchange, byte[] data) {
-        exchange.json(200, json -> json.writeBinaryProperty("data", data));
+        if ("binary".equals(exchange.target().parameter("format"))) {
+            exchange.respond(new Response(200, Headers.of("content-type", "application/octet-stream"), data));
+        } else {
+            exchange.json(200, json -> json.writeBinaryProperty("data", data));
+        }
     }
 }

@@ -175,7 +175,8 @@ calls:
     parameters:
       - {name: from, in: query, required: true, schema: {$ref: Count}}
       - {name: slot, in: query, description: Which replica., schema: {type: integer, minimum: 0, maximum: 4}}
-    answers: {200: BackupData}
+      - {name: format, in: query, description: For the bytes alone., schema: {type: string, enum: [binary]}}
+    answers: {200: [BackupData, application/octet-stream]}
   GET /v1/backup/{shard}/segments:
     operationId: listBackupSegments
     summary: Up to 1,024 of a shard's sealed segments
@@ -184,7 +185,8 @@ calls:
     parameters:
       - {name: from, in: query, required: true, schema: {$ref: Count}}
       - {name: slot, in: query, description: Which replica., schema: {type: integer, minimum: 0, maximum: 4}}
-    answers: {200: BackupData}
+      - {name: format, in: query, description: For the bytes alone., schema: {type: string, enum: [binary]}}
+    answers: {200: [BackupData, application/octet-stream]}
   GET /v1/backup/{shard}/segment:
     operationId: readBackupSegment
     summary: A piece of a sealed segment's file
@@ -196,7 +198,8 @@ calls:
       - {name: digest, in: query, required: true, schema: {type: string, pattern: '^[0-9a-f]{16}$'}}
       - {name: offset, in: query, schema: {$ref: Count}}
       - {name: slot, in: query, description: Which replica., schema: {type: integer, minimum: 0, maximum: 4}}
-    answers: {200: BackupData}
+      - {name: format, in: query, description: For the bytes alone., schema: {type: string, enum: [binary]}}
+    answers: {200: [BackupData, application/octet-stream]}
   GET /v1/restore:
     operationId: getRestore
     summary: How far a restored cluster has caught up with the gateway

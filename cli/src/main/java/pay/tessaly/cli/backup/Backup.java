@@ -1,5 +1,6 @@
 package pay.tessaly.cli.backup;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -36,6 +37,9 @@ public final class Backup {
 
     /** Where the images wait for their histories, so that only a few are in memory at once. */
     private static final String IMAGES = "images";
+
+    /** Nodes know this from V0_7 on. Base64 in JSON costs both ends more than all else does. */
+    private static final String BINARY = "&format=binary";
 
     private static final int MAX_TRIES = 12;
     private static final Duration PAUSE = Duration.ofSeconds(1);
@@ -102,7 +106,7 @@ public final class Backup {
         forEach(manifest, part -> {
             ShardFiles files = new ShardFiles(disk, part.shard());
             byte[] image = requireNonNull(disk.read(IMAGES + '/' + part.shard()));
-            SealedCopy.Source replica = replicaOf(manifest.placement().shard(part.shard()));
+            SealedCopy.Source replica = replicaOf(manifest.placement().shard(part.shard()), isSealed(manifest));
             if (isSealed(manifest)) {
                 new SealedCopy(files, replica, NodeConfig.LOG_SEGMENT_BYTES, name -> earlier.take(name, folder))
                         .write(image, part.taken().historyEnd());
@@ -156,13 +160,13 @@ public final class Backup {
     }
 
     /** Stays with one replica until it fails. */
-    private SealedCopy.Source replicaOf(Shard shard) {
+    private SealedCopy.Source replicaOf(Shard shard, boolean isSealed) {
         int[] replicaId = {shard.id() % shard.replicas()};
         return new BackupSource(
                 shard.id(),
                 target -> retry(tries -> {
                     replicaId[0] = (replicaId[0] + Math.min(tries, 1)) % shard.replicas();
-                    return fetch("GET", target + "&slot=" + replicaId[0]);
+                    return fetch("GET", target + "&slot=" + replicaId[0] + (isSealed ? BINARY : ""));
                 }));
     }
 
@@ -178,9 +182,12 @@ public final class Backup {
     private byte[] fetch(String method, String path) {
         try {
             int node = inUse.get();
-            AdminClient.Answer answer = nodes.get(node).send(method, path, "");
+            List<byte[]> bytes = new ArrayList<>();
+            AdminClient.Answer answer = path.endsWith(BINARY)
+                    ? nodes.get(node).download(path, bytes::add)
+                    : nodes.get(node).send(method, path, "");
             if (answer.isOk()) {
-                return answer.json().path("data").binaryValue();
+                return bytes.isEmpty() ? answer.json().path("data").binaryValue() : bytes.getFirst();
             }
             inUse.compareAndSet(node, (node + 1) % nodes.size());
             throw answer.isRetriable() ? new Unavailable(answer.detail()) : new CommandFailure(answer.detail());

@@ -1,5 +1,7 @@
 package pay.tessaly.cli.local;
 
+import java.nio.charset.StandardCharsets;
+import java.util.function.Consumer;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -91,21 +93,30 @@ public final class AdminClient {
         CallMarks marks = new CallMarks();
         Answer answer;
         do {
-            answer = attempt(marks, method, path, json);
+            answer = attempt(marks, method, path, json, _ -> {});
         } while (marks.follow(new Reply(answer.status(), answer.text(), answer.headers())));
         return answer;
     }
 
-    private Answer attempt(CallMarks marks, String method, String path, String json) throws InterruptedException {
+    /** For a read that may answer with bytes. They are handed over, and the answer then has no text. */
+    public Answer download(String path, Consumer<byte[]> onBytes) throws InterruptedException {
+        return attempt(new CallMarks(), "GET", path, "", onBytes);
+    }
+
+    private Answer attempt(CallMarks marks, String method, String path, String json, Consumer<byte[]> onBytes) throws InterruptedException {
         HttpRequest.Builder request = marks.addTo(HttpRequest.newBuilder())
                 .timeout(TIMEOUT)
                 .header("Authorization", "Bearer " + key)
                 .header("Content-Type", "application/json")
                 .method(method, json.isEmpty() ? BodyPublishers.noBody() : BodyPublishers.ofString(json));
         try {
-            HttpResponse<String> response =
-                    http().send(request.uri(NodeUrls.toCall(base + path)).build(), BodyHandlers.ofString());
-            var reply = new Reply(response.statusCode(), response.body(), response.headers());
+            HttpResponse<byte[]> response =
+                    http().send(request.uri(NodeUrls.toCall(base + path)).build(), BodyHandlers.ofByteArray());
+            if (response.statusCode() == 200 && response.headers().allValues("content-type").contains("application/octet-stream") && path.contains("format=binary")) {
+                onBytes.accept(response.body());
+                return new Answer(200, "", response.headers());
+            }
+            var reply = new Reply(response.statusCode(), new String(response.body(), StandardCharsets.UTF_8), response.headers());
             return path.startsWith("/v1/") && reply.isForeign()
                     ? new Answer(0, reply.detail())
                     : new Answer(reply.status(), reply.text(), reply.headers());

@@ -25,6 +25,11 @@ public record RemoteReplica(Router router, int shard, String address) {
         fetch(out -> out.number(Export.HISTORY).number(from), then);
     }
 
+    /** Like {@link #history}, for a reader that goes on from where each piece ends. The replica reads ahead for it. */
+    public void historyInTurn(long from, Consumer<byte @Nullable []> then) {
+        history(from, Export.PIECE_BYTES, then);
+    }
+
     /** Like {@link #history}, in a piece of about this size. From level V0_3 on. */
     void history(long from, int maxBytes, Consumer<byte @Nullable []> then) {
         fetch(out -> out.number(Export.HISTORY_PIECE).number(from).number(maxBytes), then);

@@ -8,10 +8,10 @@ import org.jspecify.annotations.Nullable;
  * written together. Buffers are used again, so that the collector needn't copy them.
  */
 final class BlockCache {
-    private static final int SLOTS = 512;
+    private static final int SLOTS = 256;
 
     /** A block is longer than {@link SegmentDraft#BLOCK_BYTES} by a part of its last record. */
-    private static final int SLOT_BYTES = SegmentDraft.BLOCK_BYTES * 5 / 4;
+    private static final int SLOT_BYTES = SegmentDraft.BLOCK_BYTES * 9 / 8;
 
     private final SegmentFolder segments;
 

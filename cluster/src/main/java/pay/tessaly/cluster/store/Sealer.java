@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.store;
 
+import pay.tessaly.cluster.host.Loop;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
@@ -26,6 +27,8 @@ final class Sealer {
     /** The node's shards share them, so that converting them all takes only a part of its cores and disk. */
     private final Semaphore turns;
 
+    private final Storage storage;
+    private final SealingPace pace;
     private final int segmentBytes;
     private final long unsealedBytes;
 
@@ -34,7 +37,8 @@ final class Sealer {
 
     private boolean hasTurn;
 
-    Sealer(Supplier<HistoryFile> file, Jobs jobs, Scrubber scrubber, Storage storage) {
+    Sealer(Supplier<HistoryFile> file, Jobs jobs, Scrubber scrubber, Storage storage, Loop loop) {
+        this.storage = storage;
         this.file = file;
         this.jobs = jobs;
         this.scrubber = scrubber;
@@ -42,6 +46,7 @@ final class Sealer {
         int logSegmentBytes = storage.wal().segmentBytes();
         segmentBytes = SegmentDraft.segmentBytes(logSegmentBytes);
         unsealedBytes = (long) UNSEALED_LOG_SEGMENTS * logSegmentBytes;
+        pace = new SealingPace(loop, segmentBytes);
     }
 
     long sealedUpTo() {
@@ -50,6 +55,7 @@ final class Sealer {
 
     /** Starts on one segment, if one is due. */
     void tick(long checkpointedEnd, long historyEnd) {
+        boolean isAllowed = pace.allows(historyEnd, storage.maySealLater());
         if (hasTurn || !scrubber.damaged().isEmpty()) {
             return;
         }
@@ -65,7 +71,7 @@ final class Sealer {
         List<SegmentId> next = segments.from(from, 1);
         long gapEnd = next.isEmpty() ? Long.MAX_VALUE : next.getFirst().from();
         // A gap may be a lost segment, which mustn't wait for the history to grow.
-        if (Math.min(reach, gapEnd) <= checkpointedEnd && (!next.isEmpty() || reach <= historyEnd - unsealedBytes)) {
+        if (Math.min(reach, gapEnd) <= checkpointedEnd && (!next.isEmpty() || (isAllowed && reach <= historyEnd - unsealedBytes))) {
             seal(from, Math.min(reach, gapEnd), Math.min(checkpointedEnd, gapEnd));
         }
     }
@@ -74,6 +80,7 @@ final class Sealer {
     private void seal(long from, long reach, long upTo) {
         hasTurn = turns.tryAcquire();
         if (hasTurn) {
+            pace.onSealing();
             jobs.attempt(() -> compress(from, reach, upTo), this::save, damage -> {
                 scrubber.report(damage);
                 endTurn();

@@ -2,7 +2,6 @@ package pay.tessaly.cluster.store;
 
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdDecompressCtx;
-import java.util.Arrays;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.zip.CRC32C;
@@ -15,8 +14,8 @@ import pay.tessaly.base.Encoder;
  * block computes them again, so its records come back byte for byte. Any thread may call.
  */
 final class SegmentBlocks {
-    /** Level 6 gains 1% on these records, for three times the CPU: see journal/segments.md. */
-    private static final int ZSTD_LEVEL = 3;
+    /** Level 3 gains 2% on these records, for a quarter more CPU: see journal/segments.md. */
+    private static final int ZSTD_LEVEL = 1;
 
     /** A context holds native memory, and takes longer to make than a block takes to expand. There are as many as were ever in use at once. */
     private static final Queue<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedQueue<>();
@@ -33,20 +32,22 @@ final class SegmentBlocks {
         }
         ZstdCompressCtx pooled = COMPRESSORS.poll();
         ZstdCompressCtx zstd = pooled != null ? pooled : new ZstdCompressCtx().setLevel(ZSTD_LEVEL);
-        byte[] compressed = zstd.compress(Arrays.copyOf(bare.array(), bare.size()));
+        byte[] compressed = zstd.compress(PackedUuids.pack(bare.array(), bare.size()));
         COMPRESSORS.add(zstd);
         return compressed;
     }
 
     /** For bytes that have passed their checksum. */
     static byte[] expand(byte[] stored, int from, int length, int recordBytes) {
-        byte[] bare = new byte[recordBytes];
+        // The packed form is shorter than the records, which each have a checksum more. So their array can hold it first.
+        byte[] records = new byte[recordBytes];
         ZstdDecompressCtx pooled = DECOMPRESSORS.poll();
         ZstdDecompressCtx zstd = pooled != null ? pooled : new ZstdDecompressCtx();
-        int bareBytes = zstd.decompressByteArray(bare, 0, recordBytes, stored, from, length);
+        int packedBytes = zstd.decompressByteArray(records, 0, recordBytes, stored, from, length);
         DECOMPRESSORS.add(zstd);
+        byte[] bare = new byte[recordBytes];
+        int bareBytes = PackedUuids.unpack(records, packedBytes, bare);
 
-        byte[] records = new byte[recordBytes];
         CRC32C checksum = new CRC32C();
         Decoder in = new Decoder(bare, 0, bareBytes);
         for (int at = 0; in.remaining() > 0; ) {

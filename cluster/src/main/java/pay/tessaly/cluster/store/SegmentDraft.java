@@ -1,18 +1,17 @@
 package pay.tessaly.cluster.store;
 
-import java.security.MessageDigest;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import pay.tessaly.base.BigEndian;
+import pay.tessaly.base.ByteHash;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
-import pay.tessaly.base.Sha256;
+import pay.tessaly.base.Text;
 
 /** Makes a {@link SegmentFile} from records that come in their order. The same records always give the same file. */
 final class SegmentDraft {
     /** A read expands a whole block, and larger ones compress better: see journal/segments.md. */
-    static final int BLOCK_BYTES = 8 << 10;
+    static final int BLOCK_BYTES = 16 << 10;
 
     /** The file is kept in parts of about this size, since the collector pauses sooner for very large arrays. */
     private static final int PART_BYTES = 256 << 10;
@@ -28,17 +27,17 @@ final class SegmentDraft {
 
     private final long from;
     private final int blockBytes;
-    private final MessageDigest digest = Sha256.newDigest();
     private final Encoder filling = new Encoder();
     private final Encoder table = new Encoder();
     private final List<byte[]> blocks = new ArrayList<>();
     private long to;
+    private long digest;
 
     SegmentDraft(long from, int blockBytes) {
         this.from = from;
         this.blockBytes = blockBytes;
         to = from;
-        digest.update(new Encoder().number(from).toBytes());
+        digest = from;
     }
 
     /** Only the simulation has other sizes than 4 MiB. */
@@ -79,7 +78,7 @@ final class SegmentDraft {
         Invariant.check(
                 Arrays.equals(SegmentBlocks.expand(compressed, 0, compressed.length, records.length), records),
                 "a block expands to the records that it was made from");
-        digest.update(records);
+        digest = ByteHash.of(new Text(records, 0, records.length), digest);
         Encoder payload = new Encoder(compressed.length + 2 * Long.BYTES)
                 .number(to - records.length - from)
                 .number(records.length)
@@ -93,7 +92,7 @@ final class SegmentDraft {
         if (filling.size() > 0) {
             endBlock();
         }
-        SegmentId id = new SegmentId(from, to, BigEndian.getLong(digest.digest(), 0));
+        SegmentId id = new SegmentId(from, to, digest);
         Encoder part = SegmentFile.header().checked(table, ~id.salt());
         Invariant.check(part.size() <= SegmentFile.TABLE_BYTES, "a segment has few blocks");
         List<byte[]> parts = new ArrayList<>();

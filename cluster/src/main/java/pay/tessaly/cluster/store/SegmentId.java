@@ -9,7 +9,7 @@ import pay.tessaly.base.Encoder;
  * backup or cluster holds them.
  *
  * @param from with {@code to}, the positions of its first record and of the record after its last
- * @param digest the first bits of the SHA-256 of its position and its uncompressed records
+ * @param digest a hash of its position and its uncompressed records
  */
 public record SegmentId(long from, long to, long digest) implements Encodable {
     @Override

@@ -89,7 +89,7 @@ public final class ShardStore {
         scrubber = new Scrubber(this::file, jobs, storage.damage());
         fetched = new FetchedPages(shard, custody.loop(), storage.segments());
         cold = new ColdTier(this::file, jobs, scrubber, fetched);
-        sealer = new Sealer(this::file, jobs, scrubber, storage);
+        sealer = new Sealer(this::file, jobs, scrubber, storage, loop);
         copies = new FileCopies(this::file, jobs, storage.disk());
     }
 

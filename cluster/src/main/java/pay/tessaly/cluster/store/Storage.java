@@ -30,6 +30,11 @@ public final class Storage {
     /** For so many loops, one shard at a time seals a segment. That is several times what they write. */
     private static final int LOOPS_PER_SEALING = 4;
 
+    /** That is 4 GiB, or some minutes of the busiest sale. */
+    private static final int MAX_UNSEALED_LOG_SEGMENTS = 256;
+
+    private static final int FREE_BYTES_PER_UNSEALED = 8;
+
     /** Below this, new work is refused, so that open work has room to finish. */
     static final long RESERVE_BYTES = 512L << 20;
 
@@ -234,6 +239,11 @@ public final class Storage {
     /** How much of its histories is not compressed yet. For any thread. */
     public long unsealedBytes() {
         return unsealed.values().stream().mapToLong(Long::longValue).sum();
+    }
+
+    /** Whether busy replicas may put their sealing off: see {@link SealingPace}. */
+    boolean maySealLater() {
+        return unsealedBytes() < Math.min((long) MAX_UNSEALED_LOG_SEGMENTS * wal.segmentBytes(), disk().freeBytes() / FREE_BYTES_PER_UNSEALED);
     }
 
     Semaphore sealingTurns() {
