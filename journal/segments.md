@@ -10,7 +10,7 @@ copied it record by record, and a new replica then built its index from all of i
 | Question | Choice | Why not otherwise |
 | --- | --- | --- |
 | Where does a segment end? | At the first record that reaches a multiple of 4 MiB, as the archive's do | An entry in the log would need a leader, and says nothing that the positions don't. The log has already decided every position |
-| What makes two segments the same? | Their bounds and a SHA-256 of the uncompressed records | Compressed bytes may change with the version of zstd |
+| What makes two segments the same? | Their bounds and a 64-bit hash of the uncompressed records | Compressed bytes may change with the version of zstd. SHA-256 came first, and took 1.3 ns a byte |
 | What ties a file to its cluster? | Its name | A salt inside would have to be rewritten by every backup and restore |
 | Where is the unsealed end? | In the same sparse file as before, with holes punched | A file for each stretch would need a conversion of its own. This way an old history is only a long unsealed end |
 | How is damage mended? | A peer's records are written into the hole, reads fall back to them, and the segment is sealed again | Copying a peer's file fails when all three are damaged in different blocks. It would also be a second protocol |
@@ -27,11 +27,40 @@ random first, since they all share eight bytes. It is one run of zstd from Pytho
 | --- | --- | --- | --- | --- |
 | 4 KiB, 3 | 0.599 | 0.551 | 9 | 14 |
 | 8 KiB, 1 | 0.589 | 0.544 | 5 to 6 | 20 |
-| **8 KiB, 3** | 0.576 | 0.535 | 6 to 7 | 17 to 22 |
+| 8 KiB, 3 | 0.576 | 0.535 | 6 to 7 | 17 to 22 |
 | 8 KiB, 6 | 0.569 | 0.528 | 18 to 21 | 18 to 22 |
 | 8 KiB, 1, with the first 16 KiB as a dictionary | 0.570 | 0.536 | 8 | 19 to 22 |
 | 16 KiB, 1 | 0.574 | 0.534 | 4 | 30 |
 | 32 KiB, 3 | 0.566 | 0.526 | 4 to 5 | 43 to 54 |
 
-A wrong guess was that larger blocks or a dictionary would matter. Most of what is left is random ids, so they gain 2%. A statement
-reads one block for each entry on the loop, so the block is as small as it can be without a loss.
+A wrong guess was that larger blocks or a dictionary would matter. Most of what is left is random ids, so they gain 2%.
+
+**A second wrong guess: that reads would matter more than sealing.** The first build (3b4623a6) had 8 KiB at level 3. With `sale.json` at 21,000 a second on six cores, each
+node's shard workers then took 31% of a core, where they had taken 6.5% at 18,000. That is about 35 µs a checkout over three replicas, and the run saturated.
+These are from Java, on only 0.9 and 5 MB of this release's records, in one run on a busy machine:
+
+| Block, level | Checkout shard | With UUIDs packed | Ledger shard | With UUIDs packed | To compress the ledger, ns a byte |
+| --- | --- | --- | --- | --- | --- |
+| 8 KiB, 3 | 0.523 | 0.500 | 0.442 | 0.421 | 7.6 |
+| 8 KiB, 1 | 0.536 | 0.516 | 0.451 | 0.431 | 6.3 |
+| 16 KiB, -1 | 0.629 | 0.545 | 0.476 | 0.445 | 4.6 |
+| **16 KiB, 1** | 0.525 | **0.497** | 0.438 | **0.417** | 5.7 |
+| 16 KiB, 3 | 0.512 | 0.484 | 0.429 | 0.408 | 7.2 |
+
+No level makes sealing cheap, so a replica whose loop is busy now puts it off, until the node has 4 GiB unsealed. **That moves the cost out of a burst, and out of any
+benchmark of a minute or two. A sale of hours pays it in full.** Sealing on one replica and copying the file would save two thirds of it, and wasn't built.
+
+## Copies
+
+A new replica takes the peer's segments and index runs as files, and only the rest as records. The peer keeps its runs open while they are copied, so that a merge can't take them away.
+They enter the index after the snapshot's checkpoint, since an index must never be ahead of that. A segment that the peer finds damaged comes as records instead.
+Segments after the checkpoint are deleted at a start, so a copy that a restart interrupts begins again, as it did before.
+
+A backup has only segments, since a sparse file grows when it is copied carelessly. The command seals the unsealed end itself, at the same records as the nodes will.
+A shared pool of segments for all backups would need its own collection of garbage. Hard links leave that to the file system.
+
+## A cold page of the index
+
+The filters pass about one new id in 400 for each run, and the leader then reads a page. Reader threads would cost a hop even when that page is cached, and the workers run at a low priority.
+So the loop asks `mincore`, has the kernel read a missing page, and runs the request again each millisecond. After 100 ms it reads the page itself. The gain on a cold disk wasn't measured.
+Repeats and status reads of old checkouts still read their blocks on the loop.

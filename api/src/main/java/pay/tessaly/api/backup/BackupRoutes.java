@@ -1,7 +1,5 @@
 package pay.tessaly.api.backup;
 
-import pay.tessaly.http.Response;
-import pay.tessaly.http.Headers;
 import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.Iterator;
@@ -33,6 +31,8 @@ import pay.tessaly.engine.metrics.LastBackup;
 import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.recovery.LaterGateways;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
 
 /** The calls that {@code tpay backup} makes. Each answers with binary {@code data}, in base64, or with the bytes alone if {@code format=binary} asks for that. */
 public final class BackupRoutes {

@@ -1,7 +1,5 @@
 package pay.tessaly.cli.local;
 
-import java.nio.charset.StandardCharsets;
-import java.util.function.Consumer;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -10,12 +8,14 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import pay.tessaly.client.CallMarks;
@@ -103,7 +103,8 @@ public final class AdminClient {
         return attempt(new CallMarks(), "GET", path, "", onBytes);
     }
 
-    private Answer attempt(CallMarks marks, String method, String path, String json, Consumer<byte[]> onBytes) throws InterruptedException {
+    private Answer attempt(CallMarks marks, String method, String path, String json, Consumer<byte[]> onBytes)
+            throws InterruptedException {
         HttpRequest.Builder request = marks.addTo(HttpRequest.newBuilder())
                 .timeout(TIMEOUT)
                 .header("Authorization", "Bearer " + key)
@@ -112,11 +113,14 @@ public final class AdminClient {
         try {
             HttpResponse<byte[]> response =
                     http().send(request.uri(NodeUrls.toCall(base + path)).build(), BodyHandlers.ofByteArray());
-            if (response.statusCode() == 200 && response.headers().allValues("content-type").contains("application/octet-stream") && path.contains("format=binary")) {
+            if (response.statusCode() == 200
+                    && response.headers().allValues("content-type").contains("application/octet-stream")
+                    && path.contains("format=binary")) {
                 onBytes.accept(response.body());
                 return new Answer(200, "", response.headers());
             }
-            var reply = new Reply(response.statusCode(), new String(response.body(), StandardCharsets.UTF_8), response.headers());
+            var reply = new Reply(
+                    response.statusCode(), new String(response.body(), StandardCharsets.UTF_8), response.headers());
             return path.startsWith("/v1/") && reply.isForeign()
                     ? new Answer(0, reply.detail())
                     : new Answer(reply.status(), reply.text(), reply.headers());

@@ -31,8 +31,8 @@ final class PackedUuids {
                 System.arraycopy(plain, copied, body, size, at - copied);
                 size += at - copied;
                 for (int pair : PAIRS) {
-                    body[size++] = (byte)
-                            (HexFormat.fromHexDigit(plain[at + pair]) << 4 | HexFormat.fromHexDigit(plain[at + pair + 1]));
+                    body[size++] = (byte) (HexFormat.fromHexDigit(plain[at + pair]) << 4
+                            | HexFormat.fromHexDigit(plain[at + pair + 1]));
                 }
                 copied = at + TEXT_BYTES;
                 at = copied - 1;

@@ -1,9 +1,9 @@
 package pay.tessaly.cluster.store;
 
-import pay.tessaly.cluster.host.Loop;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import pay.tessaly.cluster.host.Loop;
 
 /**
  * Turns one replica's old history into {@linkplain SegmentFile sealed segments}, oldest first, and so also converts the history of an
@@ -71,7 +71,8 @@ final class Sealer {
         List<SegmentId> next = segments.from(from, 1);
         long gapEnd = next.isEmpty() ? Long.MAX_VALUE : next.getFirst().from();
         // A gap may be a lost segment, which mustn't wait for the history to grow.
-        if (Math.min(reach, gapEnd) <= checkpointedEnd && (!next.isEmpty() || (isAllowed && reach <= historyEnd - unsealedBytes))) {
+        if (Math.min(reach, gapEnd) <= checkpointedEnd
+                && (!next.isEmpty() || (isAllowed && reach <= historyEnd - unsealedBytes))) {
             seal(from, Math.min(reach, gapEnd), Math.min(checkpointedEnd, gapEnd));
         }
     }

@@ -10,8 +10,8 @@ import pay.tessaly.cluster.host.Loop;
 final class SealingPace {
     private static final long WINDOW_MS = 1000;
 
-    /** Of the loop's time. A loop shares its core with other threads, so on a full node it gets little more than half. */
-    private static final double BUSY_SHARE = 0.4;
+    /** Of the loop's time. A loop shares its core with other threads, so on a full node it may get only a third. */
+    private static final double BUSY_SHARE = 0.25;
 
     private final Loop loop;
     private final int segmentBytes;

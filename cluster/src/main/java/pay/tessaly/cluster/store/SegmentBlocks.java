@@ -39,7 +39,8 @@ final class SegmentBlocks {
 
     /** For bytes that have passed their checksum. */
     static byte[] expand(byte[] stored, int from, int length, int recordBytes) {
-        // The packed form is shorter than the records, which each have a checksum more. So their array can hold it first.
+        // The packed form is shorter than the records, which each have a checksum more. So their array can hold it
+        // first.
         byte[] records = new byte[recordBytes];
         ZstdDecompressCtx pooled = DECOMPRESSORS.poll();
         ZstdDecompressCtx zstd = pooled != null ? pooled : new ZstdDecompressCtx();

@@ -243,7 +243,10 @@ public final class Storage {
 
     /** Whether busy replicas may put their sealing off: see {@link SealingPace}. */
     boolean maySealLater() {
-        return unsealedBytes() < Math.min((long) MAX_UNSEALED_LOG_SEGMENTS * wal.segmentBytes(), disk().freeBytes() / FREE_BYTES_PER_UNSEALED);
+        return unsealedBytes()
+                < Math.min(
+                        (long) MAX_UNSEALED_LOG_SEGMENTS * wal.segmentBytes(),
+                        disk().freeBytes() / FREE_BYTES_PER_UNSEALED);
     }
 
     Semaphore sealingTurns() {
