@@ -137,8 +137,8 @@ class FakeStripeTest {
                 .containsExactly(
                         tuple(OperationType.AUTHORIZATION, 5000L, "c1"),
                         tuple(OperationType.CAPTURE, 3000L, "c1"),
-                        tuple(OperationType.VOID, 0L, "c1"),
-                        tuple(OperationType.FEE, 117L, null));
+                        tuple(OperationType.FEE, 117L, null),
+                        tuple(OperationType.VOID, 0L, "c1"));
     }
 
     @Test
