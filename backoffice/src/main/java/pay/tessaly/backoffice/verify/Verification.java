@@ -142,7 +142,7 @@ final class Verification {
         if (subject != null) {
             long maxBytes = Runtime.getRuntime().maxMemory() / HEAP_SHARE;
             JournalCheck journal = new JournalCheck(subject.snapshot.image(), headsWanted, maxBytes);
-            fetch(subject, new Checks(journal, new FundsCheck(maxBytes)), Records.START);
+            fetch(subject, new Checks(journal, new FundsCheck(journal.scan(), maxBytes)), Records.START);
             return;
         }
         if (head.entries() < earlier.entries()) {

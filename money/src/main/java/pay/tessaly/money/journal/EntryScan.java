@@ -11,6 +11,9 @@ public final class EntryScan {
     private final LongFunction<PostedEntry> earlier;
     private @Nullable PlacedEntry sale;
 
+    /** Several checks may share a scan, and ask for each entry in turn. */
+    private @Nullable PlacedEntry last;
+
     /** For a scan from the history's start. */
     public EntryScan() {
         earlier = _ -> {
@@ -24,11 +27,15 @@ public final class EntryScan {
 
     /** Takes a record that {@link EntryRecord#isEntry is an entry}, and leaves its value unread. */
     public PostedEntry read(ShardHistory.Item item) {
+        if (last != null && last.position() == item.position()) {
+            return last.posted();
+        }
         PostedEntry posted = EntryRecord.read(
                 item.fork(),
                 position -> sale != null && sale.position() == position ? sale.posted() : earlier.apply(position));
+        last = new PlacedEntry(item.position(), posted);
         if (item.kind() == Stored.DEFERRED_SALE) {
-            sale = new PlacedEntry(item.position(), posted);
+            sale = last;
         }
         return posted;
     }

@@ -246,6 +246,11 @@ public final class JournalCheck {
         }
     }
 
+    /** For another check of the same records, so that each entry is decoded once. */
+    public EntryScan scan() {
+        return scan;
+    }
+
     public long entries() {
         return chain.entries();
     }

@@ -39,13 +39,14 @@ public final class FundsCheck {
 
     private final LegAmounts inAccount;
     private final List<String> faults = new ArrayList<>();
-    private final EntryScan entries = new EntryScan();
+    private final EntryScan entries;
     private @Nullable Leg recordDue;
     private @Nullable Funds sold;
     private boolean isOver;
 
     /** @param maxBytes about how much memory it may take. A pending leg takes 16 to 32 bytes */
-    public FundsCheck(long maxBytes) {
+    public FundsCheck(EntryScan entries, long maxBytes) {
+        this.entries = entries;
         inAccount = new LegAmounts(maxBytes);
     }
 

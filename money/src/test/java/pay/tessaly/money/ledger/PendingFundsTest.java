@@ -18,6 +18,7 @@ import pay.tessaly.money.journal.Balances;
 import pay.tessaly.money.journal.Deferral;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.journal.EntryScan;
 import pay.tessaly.money.journal.JournalCheck;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.pending.FundsCheck;
@@ -115,7 +116,7 @@ class PendingFundsTest {
     }
 
     private List<String> faultsInFunds(long maxBytes) {
-        FundsCheck check = new FundsCheck(maxBytes);
+        FundsCheck check = new FundsCheck(new EntryScan(), maxBytes);
         do {
             desk.records.keySet().forEach(position -> check.add(desk.read(position)));
         } while (check.startNextPass());

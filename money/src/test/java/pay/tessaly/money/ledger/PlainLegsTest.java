@@ -17,6 +17,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Deferral;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.journal.EntryScan;
 import pay.tessaly.money.journal.JournalCheck;
 import pay.tessaly.money.journal.LegId;
 import pay.tessaly.money.journal.Split;
@@ -63,7 +64,7 @@ class PlainLegsTest {
 
         assertThat(plain.run(new JournalCheck(plain.image(), Set.of(), 1 << 20)).faults())
                 .isEmpty();
-        FundsCheck check = new FundsCheck(1 << 20);
+        FundsCheck check = new FundsCheck(new EntryScan(), 1 << 20);
         plain.records.keySet().forEach(position -> check.add(plain.read(position)));
         assertThat(check.startNextPass()).isFalse();
         assertThat(check.faults()).isEmpty();
