@@ -3,6 +3,7 @@
 
 # Pending funds.
 plant refund-skips-pending pending pending/PendingFunds 'count > 0 &&' 'false &&'
+plant plain-after-chargeback pending pending/SalePages '&& !page.isBarred' ''
 plant won-dispute-payable pending pending/PendingFunds 'after.amount() - before.amount()' 0
 plant early-chargeback-missed pending pending/PendingFunds '.plus(earnedBefore(sale))' ''
 plant released-twice pending pending/PendingFunds 'if (!funds.isPending()) {' 'if (false) {'

@@ -83,7 +83,8 @@ public final class PendingFunds implements Encodable {
         // Even a refund that costs the seller nothing gives the leg a key, since its later entries can find it no other
         // way.
         boolean mayConcern = deferral != null
-                || (count > 0 && entry.kind() != EntryKind.SALE && (earnedBy(entry) != 0 || placedAtMs != 0));
+                || placedAtMs != 0
+                || (count > 0 && entry.kind() != EntryKind.SALE && earnedBy(entry) != 0);
         ShardHistory.Item found =
                 mayConcern ? records.find(new LegId(entry.checkout(), entry.seller()), placedAtMs) : null;
         Funds known = found == null || records.isPast(found) ? null : Funds.in(found);
@@ -96,6 +97,9 @@ public final class PendingFunds implements Encodable {
         } else {
             journal.post(entry, nowMs);
         }
+        if (found == null && placedAtMs != 0) {
+            plain.noteEntryBeforeSale(placedAtMs, records.timeOf(nowMs));
+        }
     }
 
     /** Posts the sale and returns true, unless anything about it is unusual. */
@@ -104,8 +108,7 @@ public final class PendingFunds implements Encodable {
         long earned = earnedBy(sale);
         boolean isPlain = earned > 0
                 && deferral.payableAtMs() > nowMs
-                && plain.takes(deferral, placedAtMs, postedAtMs)
-                && journal.besideSales(sale.checkout()).newest() == Trail.NONE;
+                && plain.takes(deferral, placedAtMs, postedAtMs);
         if (isPlain) {
             plain.sell(sale, deferral, earned, placedAtMs, postedAtMs);
             countSold(postedAtMs);

@@ -53,6 +53,14 @@ final class PlainLegs implements Encodable {
         addTime(deferral, position);
     }
 
+    /**
+     * An entry has come ahead of its leg's sale, as an early chargeback does. That sale must take it into account, so none that was
+     * placed at about this time is plain any more. This spares all other sales a look-up.
+     */
+    void noteEntryBeforeSale(long placedAtMs, long postedAtMs) {
+        pages.bar(placedAtMs, postedAtMs);
+    }
+
     /** Must precede the first record under a key of a leg that is pending, or its time would release the amount that was sold. */
     void noteChange(ShardHistory.Item sale, Funds asSold) {
         addTime(asSold.deferral(), sale.position());

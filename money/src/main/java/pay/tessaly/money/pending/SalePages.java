@@ -33,6 +33,7 @@ final class SalePages implements Encodable {
     private static final class Page {
         final Encoder sales = new Encoder();
         long lastPosition;
+        boolean isBarred;
     }
 
     private final ShardHistory history;
@@ -42,17 +43,25 @@ final class SalePages implements Encodable {
         this.history = history;
     }
 
-    /** @param nowMs the journal's time, which never goes back. Otherwise a page could open twice, and hide its first sales */
+    /** @param nowMs the time of an entry that is posted now, which never goes back. Otherwise a page could open twice, and hide its first sales */
     boolean takes(long placedAtMs, long nowMs) {
         long number = placedAtMs / PAGE_MS;
         Page page = open.get(number);
         return !isOver(number, nowMs)
                 && placedAtMs < nowMs + OPEN_MS
-                && (page == null || page.sales.size() < MAX_PAGE_BYTES);
+                && (page == null || (page.sales.size() < MAX_PAGE_BYTES && !page.isBarred));
     }
 
     private static boolean isOver(long number, long nowMs) {
         return (number + 1) * PAGE_MS + OPEN_MS <= nowMs;
+    }
+
+    /** The page of this time takes no more sales. */
+    void bar(long placedAtMs, long nowMs) {
+        if (!isOver(placedAtMs / PAGE_MS, nowMs)) {
+            open.computeIfAbsent(placedAtMs / PAGE_MS, _ -> new Page()).isBarred = true;
+            storePagesThatAreOver(nowMs);
+        }
     }
 
     /** For a sale that it {@link #takes}. */
@@ -60,6 +69,10 @@ final class SalePages implements Encodable {
         Page page = open.computeIfAbsent(placedAtMs / PAGE_MS, _ -> new Page());
         page.sales.number(fingerprintOf(legHash)).number(position - page.lastPosition);
         page.lastPosition = position;
+        storePagesThatAreOver(nowMs);
+    }
+
+    private void storePagesThatAreOver(long nowMs) {
         while (isOver(open.firstKey(), nowMs)) {
             Map.Entry<Long, Page> over = open.pollFirstEntry();
             history.append(Stored.SALE_PAGE, keyOf(over.getKey()), out -> out.raw(over.getValue().sales));
@@ -103,6 +116,7 @@ final class SalePages implements Encodable {
                 open.entrySet(),
                 (each, to) -> to.number(each.getKey())
                         .number(each.getValue().lastPosition)
+                        .flag(each.getValue().isBarred)
                         .bytes(each.getValue().sales));
     }
 
@@ -111,6 +125,7 @@ final class SalePages implements Encodable {
             Page page = new Page();
             open.put(in.number(), page);
             page.lastPosition = in.number();
+            page.isBarred = in.flag();
             in.nested().copyRest(page.sales);
         }
     }
