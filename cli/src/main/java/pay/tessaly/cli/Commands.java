@@ -7,6 +7,7 @@ import pay.tessaly.cli.backup.OpenPayoutsCommand;
 import pay.tessaly.cli.backup.PromoteCommand;
 import pay.tessaly.cli.backup.RecoverCommand;
 import pay.tessaly.cli.backup.RestoreCommand;
+import pay.tessaly.cli.bench.AgeCommand;
 import pay.tessaly.cli.bench.BenchCommand;
 import pay.tessaly.cli.bench.DemoCommand;
 import pay.tessaly.cli.finance.ApprovalsCommand;
@@ -91,7 +92,13 @@ final class Commands {
                     PromoteCommand.class,
                     RecoverCommand.class,
                     OpenPayoutsCommand.class),
-            new Group("Measure", BenchCommand.class, LoadCommand.class, GatewayCommand.class, RelayCommand.class));
+            new Group(
+                    "Measure",
+                    BenchCommand.class,
+                    LoadCommand.class,
+                    AgeCommand.class,
+                    GatewayCommand.class,
+                    RelayCommand.class));
 
     private Commands() {}
 

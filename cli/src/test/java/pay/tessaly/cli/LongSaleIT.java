@@ -20,7 +20,7 @@ import pay.tessaly.cli.local.LocalNode;
 import pay.tessaly.cli.local.Ports;
 import pay.tessaly.cli.local.Secrets;
 
-/** A sale in rounds, whose funds stay pending, at a gateway that forgets. */
+/** A sale in rounds, whose funds stay pending, on padded indexes and at a gateway that forgets. */
 @Alone
 class LongSaleIT {
     private static final String ROUND = """
@@ -47,6 +47,11 @@ class LongSaleIT {
             cluster.start();
             String urls =
                     "--url=" + cluster.nodeUrls().stream().map(URI::toString).collect(Collectors.joining(","));
+            LocalNode aged = cluster.nodes().getFirst();
+            try (Tpay early = Tpay.start(folder, "age", aged.data().toString(), "--checkouts=100000")) {
+                assertThat(early.expectExit(1)).contains("stop its node first");
+            }
+            restart(cluster, aged, "age", aged.data().toString(), "--checkouts=100000");
             Path workload = Files.writeString(folder.resolve("round.json"), ROUND);
 
             assertThat(run(
@@ -56,17 +61,22 @@ class LongSaleIT {
                             "--rounds=3",
                             urls,
                             "--gateway=" + cluster.gatewayUrl()))
-                    .containsPattern("(?m)^ +3 .* PASS\\nPASS$");
+                    .containsPattern("(?m)^ +3 .* PASS\\n.* are padded: up to 130,000 keys .*\\nPASS$");
             assertThat(statusOfFirstRows(cluster.gatewayUrl())).isEqualTo(410);
 
-            LocalNode restarted = cluster.nodes().getFirst();
-            restarted.process().terminate();
-            restarted.process().start();
-            new Founding(Duration.ofMinutes(2), () -> {}, _ -> {}).awaitReady(cluster.admin(restarted));
+            restart(cluster, aged, "age", aged.data().toString(), "--checkouts=0");
             eventually(() -> run("verify", urls));
             eventually(() -> run("reconcile", urls));
             assertThat(cluster.crashes()).isEmpty();
         }
+    }
+
+    /** Runs a command while the node is stopped. */
+    private void restart(LocalCluster cluster, LocalNode node, String... command) throws Exception {
+        node.process().terminate();
+        run(command);
+        node.process().start();
+        new Founding(Duration.ofMinutes(2), () -> {}, _ -> {}).awaitReady(cluster.admin(node));
     }
 
     private int statusOfFirstRows(URI gateway) throws Exception {

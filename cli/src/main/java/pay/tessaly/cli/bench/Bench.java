@@ -118,6 +118,7 @@ record Bench(
                     new AdminClient(cluster.gatewayUrl(), secrets.gatewayKey())
                             .require("PUT", "/sim/provider", stripeTerms);
                 }
+                conditions.aging().pad(cluster);
                 if (conditions.topology().leadersNearClients()) {
                     conditions.topology().gatherLeaders(cluster);
                 }

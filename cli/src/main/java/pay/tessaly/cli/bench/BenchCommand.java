@@ -92,6 +92,12 @@ public final class BenchCommand implements Callable<Integer> {
     private boolean cold;
 
     @Option(
+            names = "--aged",
+            paramLabel = "CHECKOUTS",
+            description = "First pad the indexes as `tpay age` does, to those of so many checkouts.")
+    private long agedCheckouts;
+
+    @Option(
             names = "--ramp",
             description =
                     "Find the capacity: in place of the file's rates, warm up at a quarter of --base, and then rise to it.")
@@ -154,7 +160,8 @@ public final class BenchCommand implements Callable<Integer> {
                         conditions.slowNode(nodes, workload.durationS()),
                         gatewayFlags(),
                         cold,
-                        stripeTerms()));
+                        stripeTerms(),
+                        new Aging("--aged", agedCheckouts)));
         if (json != null) {
             prepare("--json", json);
         }

@@ -21,8 +21,9 @@ record Conditions(
         @Nullable SlowNode slow,
         List<String> gatewayFlags,
         boolean cold,
-        @Nullable String stripeTerms) {
-    static final Conditions IDEAL = new Conditions(Topology.LOOPBACK, null, List.of(), false, null);
+        @Nullable String stripeTerms,
+        Aging aging) {
+    static final Conditions IDEAL = new Conditions(Topology.LOOPBACK, null, List.of(), false, null, Aging.NONE);
 
     boolean needsRelays() {
         return topology.needsRelays() || (slow != null && slow.slowdown() instanceof Slowdown.Network);

@@ -132,6 +132,12 @@ public final class Membership {
         }
     }
 
+    /** For a tool that works on a folder while no node does. */
+    public static @Nullable Placement savedIn(Disk disk) {
+        Decoder file = Format.NODE.read(disk, FILE);
+        return file == null ? null : Placement.read(file.skipText());
+    }
+
     public void start() {
         if (saved != null) {
             follow(saved);

@@ -209,6 +209,20 @@ public final class FileDisk implements Disk {
         return Math.max(LEAST_SPARE_BYTES, (total - Runtime.getRuntime().maxMemory()) / 2);
     }
 
+    /** Has the page cache forget a file, so that the next reads of it wait for the disk. */
+    public void dropFromCache(String name) {
+        Libc.dropFromCache(root.resolve(name));
+    }
+
+    /** Leaves the folder to other processes. This one must not use it again. */
+    public void unlock() {
+        FileLock held = requireNonNull(lock);
+        io(() -> {
+            held.channel().close();
+            return held;
+        });
+    }
+
     private static void waitForRoom() {
         LOG.warn("the disk is full; waiting for room");
         LockSupport.parkNanos(SECOND_NS);

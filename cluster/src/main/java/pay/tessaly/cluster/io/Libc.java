@@ -10,11 +10,13 @@ import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.function.IntUnaryOperator;
 
 /** Linux's calls that the JDK lacks. */
 final class Libc {
     private static final int O_WRONLY_CLOEXEC = 0x80001;
     private static final int FALLOC_FL_PUNCH_HOLE_KEEP_SIZE = 3;
+    private static final int POSIX_FADV_DONTNEED = 4;
     private static final int MADV_RANDOM = 1;
     private static final int MADV_WILLNEED = 3;
     private static final long PAGE_BYTES = 4096;
@@ -44,8 +46,30 @@ final class Libc {
         }
     }
 
+    /** For a file that is synced. A failure only leaves it cached. */
+    static void dropFromCache(Path file) {
+        withDescriptor(file, descriptor -> (int) call(
+                "posix_fadvise",
+                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT),
+                descriptor,
+                0L,
+                0L,
+                POSIX_FADV_DONTNEED));
+    }
+
     /** Returns whether it was done. */
     static boolean punchHole(Path file, long position, long length) {
+        return withDescriptor(file, descriptor -> (int) call(
+                "fallocate",
+                FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG),
+                descriptor,
+                FALLOC_FL_PUNCH_HOLE_KEEP_SIZE,
+                position,
+                length));
+    }
+
+    /** Returns whether the file could be opened, and the call gave 0. */
+    private static boolean withDescriptor(Path file, IntUnaryOperator use) {
         try (Arena arena = Arena.ofConfined()) {
             int descriptor = (int) call(
                     "open",
@@ -55,13 +79,7 @@ final class Libc {
             if (descriptor < 0) {
                 return false;
             }
-            int result = (int) call(
-                    "fallocate",
-                    FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG),
-                    descriptor,
-                    FALLOC_FL_PUNCH_HOLE_KEEP_SIZE,
-                    position,
-                    length);
+            int result = use.applyAsInt(descriptor);
             call("close", FunctionDescriptor.of(JAVA_INT, JAVA_INT), descriptor);
             return result == 0;
         }

@@ -22,6 +22,7 @@ public final class FilterMemory {
     private final long roomBytes;
     private final LongAdder falsePositives = new LongAdder();
     private final LongAdder notInMemory = new LongAdder();
+    private final LongAdder paddedKeys = new LongAdder();
     private long heldBytes;
     private long mappedBytes;
 
@@ -57,6 +58,15 @@ public final class FilterMemory {
 
     private LongAdder counterOf(Miss miss) {
         return miss == Miss.FALSE_POSITIVE ? falsePositives : notInMemory;
+    }
+
+    void countPadding(long keys) {
+        paddedKeys.add(keys);
+    }
+
+    /** See {@link IndexPadding}. */
+    public long paddedKeys() {
+        return paddedKeys.sum();
     }
 
     /** Of all filters, whether they found room or not. */

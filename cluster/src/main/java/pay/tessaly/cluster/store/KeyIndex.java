@@ -48,6 +48,7 @@ final class KeyIndex {
     /** Each is of newer runs than the one before, and goes first. So a long merge doesn't keep short ones waiting. */
     private final ArrayDeque<IndexMerge> merges = new ArrayDeque<>();
 
+    private @Nullable IndexRun padding;
     private volatile boolean isOpen;
 
     KeyIndex(Disk disk, FilterMemory memory, String folder, KeyHash hashing) {
@@ -77,6 +78,8 @@ final class KeyIndex {
             unused.remove(name);
         }
         unused.forEach(disk::delete);
+        padding = IndexPadding.open(disk, memory, folder.substring(0, folder.lastIndexOf('/')));
+        memory.countPadding(paddedKeys());
         isOpen = true;
     }
 
@@ -92,7 +95,7 @@ final class KeyIndex {
 
     /** See {@link IndexRun#isCold}. It asks for the pages of all runs at once. */
     synchronized boolean isCold(long hash) {
-        boolean isCold = false;
+        boolean isCold = padding != null && padding.isCold(hash);
         for (int each = 0; each < runs.size(); each++) {
             isCold |= runs.get(each).isCold(hash);
         }
@@ -114,13 +117,18 @@ final class KeyIndex {
     private @Nullable Item search(String key, long hash, KeyHash.Records records) {
         Item item = null;
         for (int each = runs.size() - 1; item == null && each >= 0; each--) {
-            IndexRun run = runs.get(each);
-            if (run.mayHave(hash)) {
-                item = run.find(key, hash, records);
-                if (item == null) {
-                    memory.count(FilterMemory.Miss.FALSE_POSITIVE);
-                }
-            }
+            item = searchRun(runs.get(each), key, hash, records);
+        }
+        return item != null || padding == null ? item : searchRun(padding, key, hash, (_, _, _) -> null);
+    }
+
+    private @Nullable Item searchRun(IndexRun run, String key, long hash, KeyHash.Records records) {
+        if (!run.mayHave(hash)) {
+            return null;
+        }
+        Item item = run.find(key, hash, records);
+        if (item == null) {
+            memory.count(FilterMemory.Miss.FALSE_POSITIVE);
         }
         return item;
     }
@@ -260,5 +268,14 @@ final class KeyIndex {
         stopMerges();
         runs.forEach(IndexRun::close);
         runs.clear();
+        memory.countPadding(-paddedKeys());
+        if (padding != null) {
+            padding.close();
+            padding = null;
+        }
+    }
+
+    private long paddedKeys() {
+        return padding == null ? 0 : padding.layout().entries();
     }
 }

@@ -25,7 +25,7 @@ public final class Storage {
     /** Files that couldn't be used go here, for an operator to look at. Nothing reads or deletes them. */
     static final String SET_ASIDE = "set-aside";
 
-    private static final String SHARDS = "shards";
+    static final String SHARDS = "shards";
 
     /** For so many loops, one shard at a time seals a segment. That is several times what they write. */
     private static final int LOOPS_PER_SEALING = 4;

@@ -164,6 +164,22 @@ class KeyIndexTest {
     }
 
     @Test
+    void paddingPassesAsManyNewKeysAsRealOnesDoAndChangesNoAnswer() {
+        IndexPadding.write(disk, 1, 1_000_000);
+        disk.rename(IndexPadding.nameOf(1), "shard/padding");
+        restart();
+        assertThat(IntStream.range(0, 400_000).filter(number -> history.find("new" + number) != null))
+                .isEmpty();
+        assertThat(filters.misses(FilterMemory.Miss.FALSE_POSITIVE)).isBetween(700L, 1400L);
+
+        checkpoint(IntStream.range(0, 1000));
+        disk.delete(INDEX);
+        restart();
+        assertFindsTheNewest();
+        assertThat(filters.paddedKeys()).isEqualTo(1_000_000);
+    }
+
+    @Test
     void noFlippedBitMakesAnOldKeyLookNew() {
         // Only a mapped filter shows a change of its file at once.
         filters = new FilterMemory(0);

@@ -68,7 +68,8 @@ public enum Metric {
     FILTER_MISSES(Type.COUNTER, "Look-ups that a filter in memory didn't spare the disk.", "cause"),
     FOLLOWER_LAG(Type.AGE, "How long the oldest commit that a follower here has yet to apply has waited."),
     SEARCH_BACKLOG_BYTES(Type.GAUGE, "History that the search has yet to index, on the shards that this node leads."),
-    HISTORY_UNSEALED_BYTES(Type.GAUGE, "History on this node that is not yet sealed and compressed.");
+    HISTORY_UNSEALED_BYTES(Type.GAUGE, "History on this node that is not yet sealed and compressed."),
+    PADDED_INDEX_KEYS(Type.GAUGE, "Keys of no record, which `tpay age` has put in this node's indexes for a test.");
 
     static final List<Metric> ALL = List.of(values());
 

@@ -41,6 +41,7 @@ public final class StorageMeters {
         }
         readings.add(Metric.HISTORY_UNSEALED_BYTES, unsealedBytes.getAsLong());
         readings.add(Metric.FILTER_BYTES, filters.bytes());
+        readings.add(Metric.PADDED_INDEX_KEYS, filters.paddedKeys());
         readings.add(Metric.FILTER_ROOM_BYTES, filters.roomBytes());
         for (FilterMemory.Miss miss : FilterMemory.Miss.values()) {
             readings.add(Metric.FILTER_MISSES, filters.misses(miss), Json.name(miss));

@@ -16,7 +16,6 @@ import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.LegId;
 import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.journal.PostedEntry;
-import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.DeadlineIndex;
 import pay.tessaly.money.saga.Effects;
@@ -106,9 +105,7 @@ public final class PendingFunds implements Encodable {
     private boolean sellPlain(Entry sale, Deferral deferral, long placedAtMs, long nowMs) {
         long postedAtMs = records.timeOf(nowMs);
         long earned = earnedBy(sale);
-        boolean isPlain = earned > 0
-                && deferral.payableAtMs() > nowMs
-                && plain.takes(deferral, placedAtMs, postedAtMs);
+        boolean isPlain = earned > 0 && deferral.payableAtMs() > nowMs && plain.takes(deferral, placedAtMs, postedAtMs);
         if (isPlain) {
             plain.sell(sale, deferral, earned, placedAtMs, postedAtMs);
             countSold(postedAtMs);

@@ -156,6 +156,9 @@ public final class LoadRun {
 
         GatewayCounts before = gateways.counts();
         checkCluster(new Nodes(nodeUrls, adminKey), loops);
+        long paddedKeys = new RemoteLedger(
+                        new Nodes(nodeUrls, adminKey), RunClock.startingAt(0, 0), loops, START_PATIENCE)
+                .paddedKeys();
         long runMs = options.startEpochMs().orElseGet(System::currentTimeMillis);
         Nodes nodes = nodesFor(runMs, loops);
         History history = new History(new Plan(workload, base, options.part(), workers, runMs));
@@ -196,8 +199,9 @@ public final class LoadRun {
                 clock.skewUs(),
                 earlier);
         noteWhatWasNotPlayed(history.findings());
-        return new Scoring(history, measured, outcomes, counts, List.copyOf(faults), List.copyOf(periods))
+        Report report = new Scoring(history, measured, outcomes, counts, List.copyOf(faults), List.copyOf(periods))
                 .report((clock.nowUs() - auditStartUs) / 1e6);
+        return paddedKeys == 0 ? report : report.ofPaddedCluster(paddedKeys);
     }
 
     private Nodes nodesFor(long runMs, EventLoopGroup loops) throws IOException, InterruptedException {

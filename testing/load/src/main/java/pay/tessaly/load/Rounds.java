@@ -37,6 +37,7 @@ final class Rounds {
                     report.figure(Figure.OVERHEAD_P99_MS),
                     report.verdict());
         }
+        reports.getFirst().printIfPadded(out);
         out.println(verdict());
     }
 

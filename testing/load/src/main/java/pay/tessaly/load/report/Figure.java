@@ -2,6 +2,8 @@ package pay.tessaly.load.report;
 
 /** What a report says of any run, limited or not. The name in lower case is the JSON field. */
 public enum Figure {
+    /** Only of a cluster whose indexes are padded. */
+    PADDED_INDEX_KEYS("PADDED index keys, most on one node"),
     OFFERED("checkouts offered"),
     ACCEPTED("accepted"),
     COMPLETED("completed"),

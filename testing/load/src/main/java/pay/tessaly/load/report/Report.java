@@ -3,6 +3,7 @@ package pay.tessaly.load.report;
 import java.io.PrintStream;
 import java.text.DecimalFormat;
 import java.text.DecimalFormatSymbols;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -98,7 +99,21 @@ public record Report(
         }
         out.println();
         findings.gaps().forEach(gap -> out.println("Not a full run: " + gap));
+        printIfPadded(out);
         out.println(verdict());
+    }
+
+    public void printIfPadded(PrintStream out) {
+        if (figures.containsKey(Figure.PADDED_INDEX_KEYS)) {
+            out.println("The cluster's indexes are padded: up to " + show(figure(Figure.PADDED_INDEX_KEYS))
+                    + " keys on a node belong to no record.");
+        }
+    }
+
+    public Report ofPaddedCluster(long keys) {
+        Map<Figure, Double> all = new EnumMap<>(figures);
+        all.put(Figure.PADDED_INDEX_KEYS, (double) keys);
+        return new Report(workload, base, seed, part, all, periods, hops, limits, findings);
     }
 
     static String show(double value) {

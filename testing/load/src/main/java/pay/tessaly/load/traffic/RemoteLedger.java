@@ -17,6 +17,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import pay.tessaly.http.Response;
 import pay.tessaly.load.history.Accounts;
@@ -31,6 +32,8 @@ public final class RemoteLedger implements Ledger {
     private static final int PAGE_ENTRIES = 2000;
     private static final int MAX_OPEN_READS = 500;
     private static final long TIMEOUT_MS = 20_000;
+    private static final long METRICS_TIMEOUT_MS = 5000;
+    private static final Pattern PADDED = Pattern.compile("(?m)^tpay_padded_index_keys ([0-9.E]+)$");
     private static final long RETRY_MS = 300;
 
     private record Line(EventLoop loop, Connections connections) {}
@@ -103,6 +106,20 @@ public final class RemoteLedger implements Ledger {
                         target,
                         read,
                         body -> Json.MAPPER.readTree(body).required("era").stringValue());
+    }
+
+    /** The most that `tpay age` has added to the indexes of any node that answers. */
+    public long paddedKeys() {
+        Connections connections = lines.getFirst().connections();
+        return IntStream.range(0, nodes.count())
+                .mapToObj(node -> askOnce(node, then -> connections.get(node, "/metrics", METRICS_TIMEOUT_MS, then)))
+                .toList()
+                .stream()
+                .flatMap(answer ->
+                        PADDED.matcher(answer.join().response().bodyText()).results())
+                .mapToLong(found -> (long) Double.parseDouble(found.group(1)))
+                .max()
+                .orElse(0);
     }
 
     /** Has the cluster make a key for checkouts, and returns its secret once every node takes it. */
