@@ -17,6 +17,7 @@ import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.Records;
 import pay.tessaly.cluster.store.Snapshot;
+import pay.tessaly.engine.part.Sideline;
 import pay.tessaly.engine.query.Head;
 import pay.tessaly.money.journal.JournalCheck;
 import pay.tessaly.money.pending.FundsCheck;
@@ -26,13 +27,11 @@ import pay.tessaly.money.pending.FundsCheck;
  * moments, so each replica's head is noted at every snapshot's number of entries, and those are compared.
  */
 final class Verification {
-    /** Records or accounts between pauses: about a millisecond of the reactor. */
-    private static final int STEP_ITEMS = 1000;
+    /** Records or accounts in a step: a few milliseconds of the background thread, which followers apply on too. */
+    private static final int STEP_ITEMS = 2000;
 
-    private static final long PAUSE_MS = 1;
-
-    /** The pause grows with the time that the shard's commits take, so a busy reactor gives a tenth of its time where an idle one gives half. */
-    private static final long BUSY_PAUSE_MS = 10;
+    /** The pause after a step grows with the time that the shard's commits take, so payments on a busy node keep the CPU. */
+    private static final long BUSY_PAUSE_MS = 20;
 
     private static final long WAIT_MS = 20;
 
@@ -52,12 +51,41 @@ final class Verification {
 
     private record Subject(RemoteReplica replica, Seat seat, Snapshot snapshot) {}
 
-    private record Checks(JournalCheck journal, FundsCheck funds) {}
+    private enum Next {
+        COMPARE,
+        PASS,
+        REPORT
+    }
+
+    /** Its steps run on the background thread, one at a time. */
+    private record Checks(JournalCheck journal, FundsCheck funds) {
+        /** Returns whether there may be more among these records. */
+        boolean readSome(Records records, long end) {
+            for (int left = STEP_ITEMS; left > 0; left--) {
+                ShardHistory.Item item = records.position() < end ? records.next() : null;
+                if (item == null) {
+                    return false;
+                }
+                funds.add(item);
+                journal.add(item);
+            }
+            return true;
+        }
+
+        Next compareSome() {
+            if (!journal.compareState(STEP_ITEMS)) {
+                return Next.COMPARE;
+            }
+            boolean fundsNeedPass = funds.startNextPass();
+            return journal.startNextPass() || fundsNeedPass ? Next.PASS : Next.REPORT;
+        }
+    }
 
     private record Witness(String name, String hash) {}
 
     private final Reactor reactor;
     private final Leader leader;
+    private final Sideline sideline;
     private final Shard shard;
     private final Head earlier;
     private final Semaphore turn;
@@ -75,6 +103,7 @@ final class Verification {
 
     Verification(Reactor reactor, Leader leader, int shard, Head earlier, Semaphore turn) {
         this.leader = leader;
+        sideline = Sideline.of(reactor, leader, () -> {});
         this.turn = turn;
         this.reactor = reactor;
         this.shard = reactor.view().placement().shard(shard);
@@ -166,36 +195,27 @@ final class Verification {
     }
 
     private void read(Subject subject, Checks checks, Records records) {
-        JournalCheck check = checks.journal;
-        long before = check.entries();
-        int left = STEP_ITEMS;
-        for (; left > 0 && records.position() < subject.snapshot.historyEnd(); left--) {
-            ShardHistory.Item item = records.next();
-            if (item == null) {
-                break;
-            }
-            checks.funds.add(item);
-            check.add(item);
-        }
-        entriesRead += check.entries() - before;
-        if (left == 0) {
-            later(() -> read(subject, checks, records));
-        } else {
-            fetch(subject, checks, records.position());
-        }
+        long before = checks.journal.entries();
+        sideline.compute(() -> checks.readSome(records, subject.snapshot.historyEnd()), hasMore -> {
+            entriesRead += checks.journal.entries() - before;
+            later(hasMore ? () -> read(subject, checks, records) : () -> fetch(subject, checks, records.position()));
+        });
     }
 
     private void compare(Subject subject, Checks checks) {
+        sideline.compute(
+                checks::compareSome,
+                next -> later(() -> {
+                    switch (next) {
+                        case COMPARE -> compare(subject, checks);
+                        case PASS -> fetch(subject, checks, Records.START);
+                        case REPORT -> report(subject, checks);
+                    }
+                }));
+    }
+
+    private void report(Subject subject, Checks checks) {
         JournalCheck check = checks.journal;
-        if (!check.compareState(STEP_ITEMS)) {
-            later(() -> compare(subject, checks));
-            return;
-        }
-        boolean fundsNeedPass = checks.funds.startNextPass();
-        if (check.startNextPass() || fundsNeedPass) {
-            later(() -> fetch(subject, checks, Records.START));
-            return;
-        }
         Stream.concat(check.faults().stream(), checks.funds.faults().stream())
                 .forEach(fault -> faults.add(subject.seat.name() + ": " + fault));
         check.heads().forEach((entries, hash) -> {
@@ -215,7 +235,7 @@ final class Verification {
 
     private void later(Runnable step) {
         if (!over) {
-            reactor.loop().schedule(Math.clamp(leader.backlogMs() / 2, PAUSE_MS, BUSY_PAUSE_MS), step);
+            reactor.loop().schedule(Math.clamp(leader.backlogMs() / 2, 0, BUSY_PAUSE_MS), step);
         }
     }
 

@@ -117,7 +117,8 @@ final class KeyIndex {
     private @Nullable Item search(String key, long hash, KeyHash.Records records) {
         Item item = null;
         for (int each = runs.size() - 1; item == null && each >= 0; each--) {
-            item = searchRun(runs.get(each), key, hash, records);
+            IndexRun run = runs.get(each);
+            item = searchRun(run, key, hash, records);
         }
         return item != null || padding == null ? item : searchRun(padding, key, hash, (_, _, _) -> null);
     }
