@@ -1,0 +1,61 @@
+# Front reactors, and a background thread
+
+## The problem
+
+In 0.6.0 every reactor did everything: clients' HTTP, gateway sockets, leaders' rounds, followers' applying, reconciliation and search. On separate machines a checkout queued at some 22 turns of those loops.
+Prototypes that merely switched the background work off, and used two loops, came near [the floor](floor.md).
+
+A profile of 0.6.0 on three two-core nodes, overloaded at 25,000 a second, gave the reactors 179 of 225 us a checkout. HTTP, with the API and the gateway's JSON, took about 85 of them, followers' applying 25, and reconciliation and search 5.
+
+## The options
+
+| Question | Options | Choice |
+| --- | --- | --- |
+| Where the gateway's sockets go | A thread of their own beside the reactors; or reactors that have all HTTP and no replica | **The second.** A two-core node has no core for a third busy thread, and HTTP is half of the work. Each half's code is then in one core's caches |
+| Where followers apply | Move the whole replica to another loop when its role changes; or lend only its state | **Lend.** A follower's acknowledgement is on a shopper's path, so Raft can't run at a low priority |
+| How a loan is kept apart from the reactor | A lock around every use; or defer the reactor's routine uses, and block only for rare ones | **Defer.** A thread of low priority that holds a lock may not run for many milliseconds |
+| A machine that has led | Trust that its old callbacks have ended after some time; never lend it; or replace it with a copy of its image | **The copy.** A late callback that read state during a loan could corrupt it, and no simulation would show that |
+| Reconciliation and search | Run them wholly elsewhere; or only decode elsewhere | **Decode.** Their verdicts read the shard's live state. Decoding is about half of their 6 us |
+
+Only the chosen options were built.
+
+## Measured
+
+These are `sale.json` cut to 55 s, measured from second 35, on three two-core nodes of an Intel Xeon. **The machine's other cores ran tests, and its speed moved by a fifth.** Each row is one profiled run, and all audits were clean.
+
+| Build, and checkout + ledger shards | Rate | Accepted | Added p50 / p99, ms | CPU, us |
+| --- | --- | --- | --- | --- |
+| 0.6.0's threads, 6 + 6 | 18,000 | All | 90 / 326 | 339 |
+| Fronts alone, 3 + 3 | 18,000 | All | 50 / 120 | 292 |
+| 0.6.0's threads, 6 + 6 | 25,000 | 92% | 564 / 3,408 | |
+| Fronts alone, 6 + 3, profiled only during the ramp | 25,000 | All | 101 / 363 | 226 |
+| Fronts and loans, 6 + 3, beside three times as many tests | 25,000 | **97%** | 599 / 2,941 | 270 |
+| The same, 3 + 3 | 25,000 | **88%** | 688 / 3,482 | 290 |
+
+The rows differ in their shards too, so they don't isolate the fronts. The loans move 25 us off the shard reactor, and save none: the background thread took 27.
+
+One run at 18,000, with fronts and loans, changed the tick every 12 s. CPU is a node's, in percent of a core, and times are the traced checkouts' mean and that of their slowest 2%.
+
+| Front's tick, shard reactor's tick | CPU | Added, ms |
+| --- | --- | --- |
+| 3, 3 (three turns) | 160; 160; 163 | 51 / 126; 57 / 133; 66 / 228 |
+| 6, 6 | 140 | 75 / 474 |
+| 6, 6, with the front half a tick ahead | 148 | 85 / 164 |
+| 4, 4, half a tick ahead, and gathering until three ticks late | 155 | 49 / 100 |
+| 3, 3, and `TCP_QUICKACK` off on busy gateway connections | 163 | 101 / 213 |
+
+## Wrong guesses, and what failed
+
+- We expected delayed acknowledgements to spare a segment for each read from the gateway. The count of segments didn't move.
+- The first loans made the reactor wait for the background thread whenever a follower reached its limit. It now waits only at twice the limit.
+- The simulation's fence took a call's start and its leaving for one moment, and failed about one seed in a hundred. A call may now wait for its front, as it always could for a connection.
+  Both waits together stay under the second that the proofs allow, or the call isn't sent.
+- At `nice` 8, the threads of low priority still took 60% of a core from an overloaded node, and its reactors waited 13 to 16% of the time for a CPU. At 16 they waited 4 to 9%, in two turns. The priority is now 15.
+
+## What is left
+
+- Leaders still write their images on the shard reactor. All images together took 0.5 us a checkout, and followers' two thirds of that have moved.
+- Releasing pending funds is a command of the ledger, so only followers do it in the background. Webhooks' events are still rendered and signed on the shard reactor.
+- A call to a shard on the same node is still encoded. That is how it crosses between two cores in a few cache lines, and all of it costs about 3 us.
+- One node parses the whole feed, at 6 us a checkout. That makes it up to 12% busier than its peers.
+- A young collection pauses for about 25 ms, most of it to copy some 15 small objects for each open checkout's calls.
