@@ -56,6 +56,6 @@ One run at 18,000, with fronts and loans, changed the tick every 12 s. CPU is a 
 
 - Leaders still write their images on the shard reactor. All images together took 0.5 us a checkout, and followers' two thirds of that have moved.
 - Releasing pending funds is a command of the ledger, so only followers do it in the background. Webhooks' events are still rendered and signed on the shard reactor.
-- A call to a shard on the same node is still encoded. That is how it crosses between two cores in a few cache lines, and all of it costs about 3 us.
+- A call to a shard on the same node is still encoded. That is how it crosses between two cores in a few cache lines, and all of it costs about 6 us, with the wake-ups.
 - One node parses the whole feed, at 6 us a checkout. That makes it up to 12% busier than its peers.
 - A young collection pauses for about 25 ms, most of it to copy some 15 small objects for each open checkout's calls.
