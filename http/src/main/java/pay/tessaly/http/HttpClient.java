@@ -38,6 +38,9 @@ public final class HttpClient implements AutoCloseable {
 
     private static final Logger LOG = LoggerFactory.getLogger(HttpClient.class);
     private static final int WAITING_MAX = 131_072;
+    // One client makes the calls of two cores.
+    private static final int HTTP_1_CONNECTIONS_MAX = 8192;
+    private static final int HTTP_2_CONNECTIONS_MAX = 256;
     private static final long SWEEP_MS = 50;
     private static final long REDIAL_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long LOG_EVERY_NS = TimeUnit.SECONDS.toNanos(30);
@@ -272,8 +275,9 @@ public final class HttpClient implements AutoCloseable {
     private void grow(long nowNs) {
         boolean http2 = version.expectsHttp2();
         int connectionsMax = http2
-                ? 128 + (int) pool.stream().filter(pooled -> !pooled.http2).count()
-                : 4096;
+                ? HTTP_2_CONNECTIONS_MAX
+                        + (int) pool.stream().filter(pooled -> !pooled.http2).count()
+                : HTTP_1_CONNECTIONS_MAX;
         int callsPerConnection = http2 ? Http2Session.STREAMS_MAX : 1;
         long wanted = Math.min(
                 Math.ceilDiv(waiting.size(), callsPerConnection),

@@ -58,7 +58,8 @@ public final class Router {
             Answer.unavailable("this node is cut off from most of the others; try another node");
 
     private static final int QUICK_REDIRECTS = 3;
-    private static final int MAX_CALLS = 50_000;
+    /** A front reactor has the clients of two cores. */
+    private static final int MAX_CALLS = 100_000;
 
     /** Added to the number of the calling reactor in a call that is relayed, so that its answer is too. */
     private static final int RELAYED = 1 << 8;
