@@ -40,6 +40,11 @@ final class FencedHistory implements ShardHistory {
     }
 
     @Override
+    public void prefetch(String key) {
+        own().prefetch(key);
+    }
+
+    @Override
     public Item read(long position) {
         return own().read(position);
     }

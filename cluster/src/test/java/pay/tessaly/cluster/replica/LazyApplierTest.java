@@ -188,6 +188,13 @@ class LazyApplierTest {
         assertThat(seen).containsExactly(upTo(10), upTo(10));
     }
 
+    /** A default method that it doesn't pass on would silently do nothing on every replica. */
+    @Test
+    void aMachineReachesEveryMethodOfItsHistory() {
+        assertThat(FencedHistory.class.getMethods())
+                .noneMatch(method -> method.getDeclaringClass().equals(ShardHistory.class));
+    }
+
     @Test
     void damageThatTheBackgroundThreadMeetsIsThrownOnTheReactor() {
         damaged = 10;
