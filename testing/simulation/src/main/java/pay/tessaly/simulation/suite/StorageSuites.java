@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.suite;
 
+import pay.tessaly.simulation.storage.ColdPages;
 import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.simulation.fault.Fault;
@@ -81,11 +82,8 @@ public final class StorageSuites {
                         30));
     }
 
-    /** With a share of 1, the file system never reads ahead. */
     private static List<Scenario> coldIds(World world) {
-        double share = world.time().any(List.of(0.3, 0.9, 1.0));
-        world.machines().forEach(machine -> machine.disk().setColdShare(share));
-        return Suites.payments(world, 150, new Faults(world, KEEPING_DATA));
+        return Suites.payments(world, 150, new Faults(world, KEEPING_DATA), new ColdPages(world));
     }
 
     static List<Scenario> damagedHistories(World world) {
