@@ -66,7 +66,7 @@ public interface ShardHistory {
      *
      * @throws Evicted if the index would have to wait for the disk, which has now been asked
      */
-    default void prefetch(String key) {}
+    void prefetch(String key);
 
     /** The record at a position that this history gave out. */
     Item read(long position);

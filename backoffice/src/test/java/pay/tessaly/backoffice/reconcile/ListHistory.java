@@ -46,6 +46,9 @@ public final class ListHistory implements ShardHistory {
     }
 
     @Override
+    public void prefetch(String key) {}
+
+    @Override
     public long end() {
         return records.size() + 1L;
     }

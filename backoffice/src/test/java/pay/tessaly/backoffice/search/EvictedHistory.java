@@ -83,6 +83,9 @@ public final class EvictedHistory implements ShardHistory {
     }
 
     @Override
+    public void prefetch(String key) {}
+
+    @Override
     public long end() {
         return all.end() * RECORD_BYTES;
     }

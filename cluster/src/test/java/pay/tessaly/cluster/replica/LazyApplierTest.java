@@ -87,6 +87,9 @@ class LazyApplierTest {
         }
 
         @Override
+        public void prefetch(String key) {}
+
+        @Override
         public long end() {
             return 0;
         }

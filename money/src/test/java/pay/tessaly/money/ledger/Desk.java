@@ -169,6 +169,9 @@ public final class Desk implements ShardHistory {
     }
 
     @Override
+    public void prefetch(String key) {}
+
+    @Override
     public long end() {
         return end;
     }

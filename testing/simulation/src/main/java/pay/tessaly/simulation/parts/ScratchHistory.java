@@ -69,6 +69,9 @@ final class ScratchHistory implements ShardHistory {
     }
 
     @Override
+    public void prefetch(String key) {}
+
+    @Override
     public long end() {
         return end;
     }

@@ -1,11 +1,11 @@
 package pay.tessaly.simulation.suite;
 
-import pay.tessaly.simulation.storage.ColdPages;
 import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.simulation.fault.Fault;
 import pay.tessaly.simulation.fault.Faults;
 import pay.tessaly.simulation.payments.Payments;
+import pay.tessaly.simulation.storage.ColdPages;
 import pay.tessaly.simulation.storage.HistoryDamage;
 import pay.tessaly.simulation.storage.LogDamage;
 import pay.tessaly.simulation.storage.SegmentDamage;
