@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { approvalTests } from "./approvals.js";
+import { riskTests } from "./risk.js";
 import { backOfficeTests, plantBreaks } from "./back-office.js";
 import { MARKUP, agree, api, base, key, open, page, press, see, sell, signIn, visit } from "./browser.js";
 import { exactlyOnceTests } from "./exactly-once.js";
@@ -168,6 +169,7 @@ onCallTests();
 reviewTests();
 waitTests();
 approvalTests();
+riskTests();
 
 test("kill a node and watch it come back", async () => {
   await open("Sandbox");

@@ -9,7 +9,7 @@ plant early-chargeback-missed pending pending/PendingFunds '.plus(earnedBefore(s
 plant released-twice pending pending/PendingFunds 'if (!funds.isPending()) {' 'if (false) {'
 plant released-early pending pending/PendingFunds 'plain.takeDue(nowMs,' 'plain.takeDue(nowMs + 500,'
 plant release-times-lost pending pending/DueSales 'deadlines.load(in);' 'DeadlineIndex.inStrictOrder(history).load(in);'
-plant pending-posted-nowhere pending journal/SellerAccounts 'hasRoomForPending() ? Totals.SELLER_WORDS' 'false ? Totals.SELLER_WORDS'
+plant pending-posted-nowhere pending journal/SellerAccounts 'hasRoomForPending() ? width() - TOTALS' 'false ? width() - TOTALS'
 plant released-on-standby lost-releases leader/TimedReleases '&& !isStandingBy()' ''
 plant release-ignores-changes pending pending/FundsRecords 'later == null ? sold' 'true ? sold'
 plant old-legs-forgotten pending-upgrade pending/FundsRecords 'hasNamedLegs &= !journal.isEmpty()' 'hasNamedLegs = false'

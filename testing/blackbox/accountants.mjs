@@ -14,8 +14,8 @@ export const digestOf = (entries) =>
 /** As a node of 0.4 or earlier shows it. @param {Entry} entry @returns {Entry} */
 export const asOldNodesShow = ({ gateway, ...entry }) => entry;
 
-/** Release 0.2 has no pending funds. @param {Balances} balances */
-const withPending = (balances) => ({ pending: 0, ...balances });
+/** Release 0.2 has no pending funds, and none before 0.7 has a reserve. @param {Balances} balances */
+const withPending = (balances) => ({ pending: 0, reserve: 0, ...balances });
 
 /** Readers of the whole journal, of statements and of checkouts' entries. Every page comes from a random node. */
 export class Accountants {

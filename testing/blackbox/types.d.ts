@@ -101,7 +101,7 @@ export type Event = {
 /** What a reader got by following a cursor. Each time that it heard "no more", it had `count` items. */
 export type Tail<T> = { items: T[]; ends: { sent: number; count: number }[] };
 
-export type Balances = { payable: number; in_transit: number; pending?: number };
+export type Balances = { payable: number; in_transit: number; pending?: number; reserve?: number };
 export type Line = { payable_change: number; balance: Balances };
 
 /** Entries are kept as their ids and one digest. The journal's follower had `followed` entries when it was asked for. */

@@ -13,6 +13,7 @@ import { Once } from "./once.js";
 import { notice } from "./parts.js";
 import { checkShares, readLegPreview, readPreview, recipients } from "./preview.js";
 import { isCaptured, leftOf, refundableOf, withLateFailures } from "./refunded.js";
+import { readSettings } from "./risk.js";
 import { division, nameOf, shareFields, sharesIn } from "./shares.js";
 import { followed } from "./toasts.js";
 
@@ -27,6 +28,9 @@ const WAIT = "?wait=5";
 async function whyUnpaid({ currency, reason = "" }, left) {
   if (["exceeds_captured", "insufficient_funds"].includes(reason)) {
     return `nothing was paid: only ${money(await left(), currency)} is left`;
+  }
+  if (reason === "in_debt") {
+    return "nothing was paid: this seller owes in another currency, which blocks their payouts";
   }
   return `nothing was paid: ${reason === "held" ? "this seller's payouts are held" : words(reason).toLowerCase()}`;
 }
@@ -248,7 +252,8 @@ export function payOut(seller, currency, payable) {
   const left = async () => {
     /** @type {{balance: Amount}} */
     const account = await get(url`/v1/accounts/seller:${seller}:payable?currency=${currency}`);
-    return account.balance > 0 ? account.balance : 0;
+    const free = BigInt(account.balance) - BigInt((await readSettings(seller))?.keep[currency] ?? 0);
+    return free > 0 ? free : 0;
   };
   /** @param {Field} field */
   const amountIn = (field) => minorUnits(field("amount"), currency);
@@ -284,16 +289,21 @@ export function startRun() {
   ask(
     {
       title: "Start a payout run",
-      lead: "Every seller whose payable balance is above the minimum is paid all of it, unless their payouts are held.",
+      lead: "Every seller whose payable balance is above the minimum is paid all that they needn't keep, unless their payouts are held. A seller in a payout group is only paid by a run for it.",
       verb: "See the total",
-      fields: [input("Currency", "currency", "USD"), input("Minimum", "minimum", "10")],
+      fields: [
+        input("Currency", "currency", "USD"),
+        input("Minimum", "minimum", "10"),
+        input("Payout group (optional)", "group", "", false),
+      ],
     },
     async (field, isOpen) => {
       const [currency, minimum] = [field("currency").toUpperCase(), field("minimum")];
-      const terms = { currency, minimum: minorUnits(minimum, currency, 0) };
+      const terms = { currency, minimum: minorUnits(minimum, currency, 0), group: field("group") || undefined };
       /** @type {{due: Tally, held: Tally, pay_in: Amount}} */
       const { due, held, pay_in } = await get(
-        url`/v1/payout-run-preview?currency=${currency}&minimum=${String(terms.minimum)}`,
+        url`/v1/payout-run-preview?currency=${currency}&minimum=${String(terms.minimum)}` +
+          (terms.group ? url`&group=${terms.group}` : ""),
       );
       const isAllHeld = (await readHolds()).length > 0;
       if (!isOpen()) {

@@ -105,7 +105,8 @@
  * @property {{account: string, debit: number, credit: number}[]} postings
  */
 
-/** @typedef {{payable: Amount, in_transit: Amount, pending: Amount}} Balance */
+/** @typedef {{payable: Amount, in_transit: Amount, pending: Amount, reserve?: Amount}} Balance */
+/** @typedef {{seller: string, version: number, reserve?: {bps: number, hold_s: number}, keep: Record<string, number>, payout_group?: string, block_if_in_debt: boolean}} Settings */
 /** @typedef {{checkout: string, seller: string, status: string, currency: string, amount: number, payable_at?: string, released_at?: string}} Funds */
 /** @typedef {{seller: string, currency: string, owed: Amount, pending: Amount}} Debt */
 /** @typedef {Entry & {payable_change: Amount, balance: Balance}} StatementLine */
@@ -113,9 +114,9 @@
 /** @typedef {{id: string, status: string, reason?: string, currency: string, amount: number, returned_amount?: number, created_at: string}} Transfer */
 /** @typedef {{id: string, status: string, seller?: string, reason: string, key: string, created_at: string}} Hold */
 /** @typedef {{count: number, amount: Amount}} Tally */
-/** @typedef {{id: string, status: string, currency: string, minimum: number}} Terms */
+/** @typedef {{id: string, status: string, currency: string, minimum: number, group?: string}} Terms */
 /** @typedef {Terms & {created_at: string, accounts?: number, examined?: number, sellers?: number, sellers_examined?: number, returned?: Tally, finished_at?: string, on_hold?: boolean, gateway_retired?: boolean, pending?: Tally, paid?: Tally, declined?: Tally, held?: Tally}} Run */
-/** @typedef {Terms & {every_s: number, next_at?: string}} Schedule */
+/** @typedef {Terms & {every_s?: number, cron?: string, time_zone?: string, next_at?: string}} Schedule */
 /** @typedef {{debits: Amount, credits: Amount}} Sides */
 /** @typedef {Sides & {currency: string, accounts: (Sides & {account: string, balance: Amount})[]}} TrialBalance */
 

@@ -84,13 +84,14 @@ export const READING_PROMISES = [
         const tooNew = entries.find((entry) => facts.postedWithin(entry).earliest > first.done);
         expect(isStartOf(oldestFirst(entries), due) && !missed && !tooNew, subject, query, missed, tooNew, pages);
 
-        let balance = { payable: 0, in_transit: 0, pending: 0 };
+        let balance = { payable: 0, in_transit: 0, pending: 0, reserve: 0 };
         /** @param {Entry} entry */
         const post = (entry) => {
           const payable_change = creditTo(entry, `seller:${subject}:payable`);
           const in_transit = balance.in_transit + creditTo(entry, `seller:${subject}:in_transit`);
           const pending = balance.pending + creditTo(entry, `seller:${subject}:pending`);
-          balance = { payable: balance.payable + payable_change, in_transit, pending };
+          const reserve = balance.reserve + creditTo(entry, `seller:${subject}:reserve`);
+          balance = { payable: balance.payable + payable_change, in_transit, pending, reserve };
           return { payable_change, balance };
         };
         own.filter(({ posted_at }) => Date.parse(posted_at) < from).forEach(post);

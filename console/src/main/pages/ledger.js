@@ -11,6 +11,7 @@ import { askForPeriod, summaryPage } from "./summary.js";
 const MEANINGS = {
   "seller:*:payable": "Owed to sellers",
   "seller:*:pending": "Not payable yet",
+  "seller:*:reserve": "Held in sellers' reserves",
   "seller:*:in_transit": "Payouts on their way",
   "gateway:clearing": "Held at the gateway",
   "platform:fees": "Fees earned",
@@ -20,6 +21,7 @@ const MEANINGS = {
   "platform:adjustments": "Adjustments",
   "platform:suspense": "Unresolved breaks",
   "platform:write_offs": "Breaks written off",
+  "platform:bad_debt": "Sellers' debts written off",
   "platform:funding:*": "Paid by coupons and credit",
   "platform:revenue:*": "Earned by platform legs",
   "platform:goodwill": "Borne for sellers",

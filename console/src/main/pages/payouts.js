@@ -48,10 +48,14 @@ const scheduleTable = (schedules) =>
   table(
     schedules,
     [
-      ["Schedule", (each) => code(each.id)],
+      ["Schedule", (each) => [code(each.id), each.group && quiet(` for the group ${each.group}`)]],
       ["Status", (each) => badge(each.status), "wide"],
       ["Minimum", (each) => sum(each.minimum, each.currency), "number"],
-      ["Every", (each) => duration(each.every_s * 1000), "number"],
+      [
+        "Every",
+        (each) => (each.every_s ? duration(each.every_s * 1000) : [code(each.cron ?? ""), quiet(` ${each.time_zone}`)]),
+        "number",
+      ],
       ["Next run (UTC)", (each) => each.next_at && quiet(time(each.next_at)), "number"],
     ],
     h("p", {}, quiet(["None. Add one with ", code("PUT /v1/payout-schedules/{id}"), "."])),

@@ -13,6 +13,7 @@ import { badge, button, figure, heading, notice, pager, quiet, section, sellerLi
 const REASONS = {
   declined: "The gateway declined the payout. The amount is payable again.",
   held: "The seller's payouts were held.",
+  in_debt: "The seller owes in another currency, which blocks their payouts.",
   canceled: "The run was canceled before it paid this.",
   insufficient_funds: "The balance fell before this part was paid, as after a refund.",
   later_run: "A later run took this part over.",

@@ -19,6 +19,7 @@ import {
   table,
   tabs,
 } from "../parts.js";
+import { debtNotices, readSettings, settingsButton, settingsSection } from "../risk.js";
 import { debts, pendingOfSeller } from "./pending.js";
 import { statement } from "./statement.js";
 
@@ -105,9 +106,14 @@ const LISTS = [
 export async function sellerPage(place) {
   const { id, query } = place;
   const hashAtStart = location.hash;
-  const [{ balances }, own, onAll] = await Promise.all([readBalances(id), readHolds(id), readHolds()]);
+  const [{ balances }, own, onAll, settings] = await Promise.all([
+    readBalances(id),
+    readHolds(id),
+    readHolds(),
+    readSettings(id),
+  ]);
   const crumb = h("a.crumb", { href: "#/sellers" }, "Sellers");
-  const held = h("div", {}, holdNotices([...own, ...onAll]));
+  const held = h("div", {}, holdNotices([...own, ...onAll]), settings && debtNotices(id, balances));
   const [largest] = balances.toSorted((one, other) => Number(other.payable) - Number(one.payable));
   const asked = query.get("currency")?.toUpperCase();
   const unused = largest && asked && /^[A-Z]{3}$/.test(asked) && { currency: asked, payable: 0 };
@@ -135,6 +141,7 @@ export async function sellerPage(place) {
     heading(
       id,
       "Seller",
+      settingsButton(settings, currency),
       holdButton(id),
       may("payouts") && button(`Pay out ${currency}`, () => payOut(id, currency, chosen.payable), "primary"),
     ),
@@ -146,11 +153,12 @@ export async function sellerPage(place) {
         figure(
           `Payable in ${each.currency}`,
           money(each.payable, each.currency),
-          `${money(each.pending, each.currency)} pending · ${money(each.in_transit, each.currency)} on its way to the bank`,
+          `${money(each.pending, each.currency)} pending · ${each.reserve ? `${money(each.reserve, each.currency)} in reserve · ` : ""}${money(each.in_transit, each.currency)} on its way to the bank`,
           each.payable < 0 ? "warn" : "plain",
         ),
       ),
     ),
+    settingsSection(settings),
     tabs(shown?.label ?? `${currency} statement`, {
       ...views,
       ...Object.fromEntries(LISTS.map(({ name, label }) => [label, page + search({ currency, show: name })])),

@@ -5,6 +5,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.engine.json.JsonValue;
@@ -90,6 +92,21 @@ public final class Fields {
                 ? new TreeSet<>(
                         field(name).members().stream().map(JsonValue::name).toList())
                 : Set.of();
+    }
+
+    /** Empty if it is left out. */
+    public SortedMap<String, Long> amountsByCurrency(String name, long max) {
+        SortedMap<String, Long> byCurrency = new TreeMap<>();
+        if (has(name)) {
+            Set<String> codes = namesIn(name);
+            Fields amounts = object(name, codes);
+            codes.forEach(
+                    code -> byCurrency.put(Valid.currency("a name in " + name, code), amounts.whole(code, 0, max)));
+            if (byCurrency.size() < codes.size()) {
+                throw invalid(name, "must name each currency once");
+            }
+        }
+        return byCurrency;
     }
 
     public boolean isEmptyList(String name) {

@@ -139,8 +139,6 @@ public final class Problem extends RuntimeException {
                                 + " A second parcel can't be charged. Give each capture an id");
             case LEG_ALREADY_CANCELED ->
                 conflict("leg_already_canceled", "the leg was canceled, or its hold has expired");
-            case DESTINATION_CHANGED -> conflict("destination_changed", "if_version isn't the destination's version");
-            case PAYOUT_OPEN -> conflict("payout_open", "the seller has a pending payout, so wait for its end");
             case MORE_REMAINS ->
                 conflict(
                         "more_remains", "nothing was refunded, since more remains than the request allows; look again");
@@ -166,6 +164,8 @@ public final class Problem extends RuntimeException {
             case BAD_CURSOR -> invalid("after", "is not a cursor that this cluster gave out");
             case OTHER_AWAITS_APPROVAL, TOO_MANY_APPROVALS, OWN_REQUEST, ALREADY_DECIDED ->
                 Allowance.problemOf(verdict);
+            case SETTINGS_CHANGED, TOO_MANY_RESERVES, EXCEEDS_DEBT, DESTINATION_CHANGED, PAYOUT_OPEN ->
+                ofSeller(verdict);
             case TOO_MANY_OPEN -> conflict("too_many_open", "too many of these are open; end some first");
             case NEVER_MADE ->
                 conflict(
@@ -204,6 +204,19 @@ public final class Problem extends RuntimeException {
                 unavailable(
                         "the cluster was restored, and its books don't allow this yet; send it again once the lost sales are back");
             case OK -> throw new IllegalArgumentException("not a problem");
+        };
+    }
+
+    private static Problem ofSeller(Verdict verdict) {
+        return switch (verdict) {
+            case DESTINATION_CHANGED -> conflict("destination_changed", "if_version isn't the destination's version");
+            case PAYOUT_OPEN -> conflict("payout_open", "the seller has a pending payout, so wait for its end");
+            case SETTINGS_CHANGED ->
+                conflict("settings_changed", "if_version isn't the settings' version; read them again");
+            case TOO_MANY_RESERVES ->
+                conflict("too_many_open", "this seller's ledger shard has no room for another reserve");
+            case EXCEEDS_DEBT -> conflict("exceeds_debt", "the seller owes less than this in that currency");
+            default -> throw new IllegalArgumentException(verdict + " isn't about a seller");
         };
     }
 

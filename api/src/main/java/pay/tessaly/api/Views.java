@@ -14,6 +14,7 @@ import pay.tessaly.money.checkout.Restoration;
 import pay.tessaly.money.journal.Adjustment;
 import pay.tessaly.money.journal.Deferral;
 import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.PostedEntry;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.payout.Payout;
@@ -203,6 +204,8 @@ public final class Views {
         return switch (entry.kind().cause()) {
             case ADJUSTMENT -> "adjustment";
             case REMITTANCE -> "remittance";
+            case RESERVE -> "for_checkout";
+            case DEBT -> entry.kind() == EntryKind.DEBT_REPAID ? "repayment" : "write_off";
             case CHECKOUT, REFUND, PAYOUT, LATE_FACT, BREAK, PENDING_FUNDS, ALLOCATION ->
                 entry.checkout().isEmpty() ? "payout" : "refund";
         };

@@ -19,6 +19,7 @@ import pay.tessaly.cli.finance.LedgerCommands;
 import pay.tessaly.cli.finance.PayoutHoldCommands;
 import pay.tessaly.cli.finance.PayoutRunCommands;
 import pay.tessaly.cli.finance.ReconcileCommand;
+import pay.tessaly.cli.finance.SellerCommands;
 import pay.tessaly.cli.finance.VerifyCommand;
 import pay.tessaly.cli.local.RelayCommand;
 import pay.tessaly.cli.operate.ArchiveCommand;
@@ -65,6 +66,7 @@ final class Commands {
                     LedgerCommands.class,
                     PayoutRunCommands.class,
                     PayoutHoldCommands.class,
+                    SellerCommands.class,
                     ApprovalsCommand.class,
                     DestinationCommands.class,
                     ReconcileCommand.class,

@@ -190,12 +190,12 @@ class FinanceIT {
                 .lines()
                 .toList();
         assertThat(csv).hasSize(7);
-        assertThat(csv.get(1)).isEqualTo(",,opening_balance,,,,,EUR,,,,,0,0,0");
-        assertThat(csv.get(2)).contains(",sale,\"'007\",").endsWith(",EUR,1000,100,70,830,830,0,0");
-        assertThat(csv.get(3)).contains(",refund_reserved,").endsWith(",EUR,-500,-50,-35,-415,415,0,0");
-        assertThat(csv.get(4)).contains(",refund_paid,").endsWith(",EUR,0,0,0,0,415,0,0");
-        assertThat(csv.get(5)).endsWith(",adjustment,,\"fix\",,\"'=SUM(A1), \"\"oops\"\"\",EUR,0,-25,0,25,440,0,0");
-        assertThat(csv.get(6)).isEqualTo(",,closing_balance,,,,,EUR,,,,,440,0,0");
+        assertThat(csv.get(1)).isEqualTo(",,opening_balance,,,,,EUR,,,,,0,0,0,0");
+        assertThat(csv.get(2)).contains(",sale,\"'007\",").endsWith(",EUR,1000,100,70,830,830,0,0,0");
+        assertThat(csv.get(3)).contains(",refund_reserved,").endsWith(",EUR,-500,-50,-35,-415,415,0,0,0");
+        assertThat(csv.get(4)).contains(",refund_paid,").endsWith(",EUR,0,0,0,0,415,0,0,0");
+        assertThat(csv.get(5)).endsWith(",adjustment,,\"fix\",,\"'=SUM(A1), \"\"oops\"\"\",EUR,0,-25,0,25,440,0,0,0");
+        assertThat(csv.get(6)).isEqualTo(",,closing_balance,,,,,EUR,,,,,440,0,0,0");
         Answer page = market.send("GET", statement + "&format=csv&limit=3", "");
         String rest = market.send("GET", statement + "&format=csv&after=" + page.header("next-cursor"), "")
                 .text();

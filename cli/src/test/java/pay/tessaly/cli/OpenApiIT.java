@@ -101,6 +101,7 @@ class OpenApiIT {
                 reuse 409
                 declined requires_payment_method
                 attempt completed
+                reserve 2
                 limited 409
                 approval completed by admin
                 refund fee 50

@@ -4,6 +4,7 @@ import generated.api.ApprovalsApi;
 import generated.api.LedgerApi;
 import generated.api.OperationsApi;
 import generated.api.PaymentsApi;
+import generated.api.RiskApi;
 import generated.model.Approval;
 import generated.model.AttemptRequest;
 import generated.model.Capture;
@@ -13,7 +14,9 @@ import generated.model.Money;
 import generated.model.Order;
 import generated.model.OrderLeg;
 import generated.model.RefundRequest;
+import generated.model.Reserve;
 import generated.model.Scope;
+import generated.model.SellerSettingsRequest;
 import java.math.BigDecimal;
 import java.time.OffsetDateTime;
 
@@ -53,10 +56,13 @@ public final class GeneratedClientTour {
                 .paymentMethod("tok_decline")
                 .retryUntil(OffsetDateTime.now().plusHours(1))
                 .addLegsItem(new OrderLeg().seller("other").amount(5L));
+        var settings = new SellerSettingsRequest().reserve(new Reserve().bps(4000).holdS(86_400));
+        new RiskApi(client).putSellerSettings("other", settings, null);
         System.out.println("declined " + payments.createCheckout("gen-3", retried, WAIT, null, era, null).getStatus());
         AttemptRequest card = new AttemptRequest().paymentMethod("tok_visa");
         System.out.println("attempt " + payments.createAttempt("gen-3", 2, card, WAIT, null, null).getStatus());
 
+        System.out.println("reserve " + ledger.getAccount("seller:other:reserve", "GBP").getBalance());
         approve(client, arguments[0], era);
 
         RefundRequest half = new RefundRequest().seller("gen").amount(AMOUNT / 2);
@@ -78,6 +84,8 @@ public final class GeneratedClientTour {
 
     private static void approve(ApiClient admin, String url, String era) throws ApiException {
         KeyRequest asked = new KeyRequest().name("gen-clerk").scope(Scope.PAYOUTS).putDailyAmountItem("GBP", 1L);
+        // The generator starts each map empty, and an empty limit is refused as a likely mistake.
+        asked.maxAmount(null).approvalAbove(null);
         String version = "0";
         try {
             new OperationsApi(admin).createKey(version, asked, null, null);

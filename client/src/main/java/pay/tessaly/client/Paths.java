@@ -33,6 +33,18 @@ public final class Paths {
         return path("/v1/sellers/{}/payouts/{}", seller, id);
     }
 
+    public static String settings(String seller) {
+        return path("/v1/sellers/{}/settings", seller);
+    }
+
+    public static String repayment(String seller, String id) {
+        return path("/v1/sellers/{}/repayments/{}", seller, id);
+    }
+
+    public static String writeOff(String seller, String id) {
+        return path("/v1/sellers/{}/write-offs/{}", seller, id);
+    }
+
     public static String approval(String id) {
         return path("/v1/approvals/{}", id);
     }

@@ -192,6 +192,36 @@ public final class Tessaly implements AutoCloseable {
         return call("GET", Paths.payout(seller, id), "", "", wait, Payout.class);
     }
 
+    public SellerSettings getSettings(String seller) throws TessalyException, InterruptedException {
+        return SellerSettings.of(
+                connection.send("GET", Paths.settings(seller), "").json());
+    }
+
+    /** If they have changed since their version was read, the code is {@code settings_changed}. */
+    public SellerSettings putSettings(String seller, SellerSettings settings)
+            throws TessalyException, InterruptedException {
+        return SellerSettings.of(connection
+                .send("PUT", Paths.settings(seller), settings.toJson())
+                .json());
+    }
+
+    /** Books what a seller in debt has paid into the platform's bank account. */
+    public JournalEntry repayDebt(String seller, String id, String currency, long amount, String reason)
+            throws TessalyException, InterruptedException {
+        return settleDebt(Paths.repayment(seller, id), currency, amount, reason);
+    }
+
+    public JournalEntry writeOffDebt(String seller, String id, String currency, long amount, String reason)
+            throws TessalyException, InterruptedException {
+        return settleDebt(Paths.writeOff(seller, id), currency, amount, reason);
+    }
+
+    private JournalEntry settleDebt(String path, String currency, long amount, String reason)
+            throws TessalyException, InterruptedException {
+        String body = JSON.writeValueAsString(Map.of("currency", currency, "amount", amount, "reason", reason));
+        return JSON.readValue(connection.send("PUT", path, body).text(), JournalEntry.class);
+    }
+
     /** Those that await approval or are being made, oldest first. */
     public List<Approval> listApprovals() throws TessalyException, InterruptedException {
         return connection

@@ -24,7 +24,6 @@ import pay.tessaly.api.Route;
 import pay.tessaly.api.Scope;
 import pay.tessaly.api.SettingsRead;
 import pay.tessaly.api.Times;
-import pay.tessaly.api.Valid;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.Sha256;
 import pay.tessaly.cluster.placement.Placement;
@@ -108,15 +107,9 @@ public final class KeyRoutes {
     }
 
     private static SortedMap<String, Long> amounts(Fields body, String field) {
-        SortedMap<String, Long> byCurrency = new TreeMap<>();
-        if (body.has(field)) {
-            Set<String> codes = body.namesIn(field);
-            Fields amounts = body.object(field, codes);
-            codes.forEach(code ->
-                    byCurrency.put(Valid.currency("a name in " + field, code), amounts.whole(code, 0, Long.MAX_VALUE)));
-            if (byCurrency.isEmpty() || byCurrency.size() < codes.size()) {
-                throw body.invalid(field, "must name one or more currencies, each once");
-            }
+        SortedMap<String, Long> byCurrency = body.amountsByCurrency(field, Long.MAX_VALUE);
+        if (byCurrency.isEmpty() && body.has(field)) {
+            throw body.invalid(field, "must name one or more currencies");
         }
         return byCurrency;
     }

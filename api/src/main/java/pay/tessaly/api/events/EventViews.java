@@ -10,9 +10,11 @@ import pay.tessaly.api.Scope;
 import pay.tessaly.api.Views;
 import pay.tessaly.api.access.ApprovalRoutes;
 import pay.tessaly.api.finance.AuditFeed;
+import pay.tessaly.api.finance.DebtRoutes;
 import pay.tessaly.api.finance.HoldRoutes;
 import pay.tessaly.api.finance.PendingRoutes;
 import pay.tessaly.api.finance.RunRoutes;
+import pay.tessaly.api.finance.SettingsRoutes;
 import pay.tessaly.api.reconcile.BreakRoutes;
 import pay.tessaly.api.reconcile.LateFactRoute;
 import pay.tessaly.backoffice.events.Event;
@@ -29,9 +31,12 @@ import pay.tessaly.money.checkout.Challenges;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.EndedLeg;
 import pay.tessaly.money.checkout.Refund;
+import pay.tessaly.money.finance.DebtSettlement;
 import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.finance.Hold;
 import pay.tessaly.money.finance.Run;
+import pay.tessaly.money.finance.SellerSettings;
+import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.pending.Funds;
@@ -71,6 +76,26 @@ public final class EventViews {
 
     private static Event.View view(Event event, Placement placement, BiConsumer<Checkout, JsonBuffer> showCheckout) {
         GatewayRoster roster = GatewayRoster.of(placement);
+        if (event.kind() == Stored.SELLER_SETTINGS) {
+            SellerSettings settings = SellerSettings.read(new Decoder(event.value()));
+            // A restored shard uses the lost versions again.
+            String subject = event.key() + ' ' + settings.version() + ' ' + settings.setAtMs();
+            return new Event.View(
+                    EventTypes.SETTINGS_CHANGED,
+                    subject,
+                    settings.setAtMs(),
+                    json -> SettingsRoutes.show(settings, json));
+        }
+        if (event.kind() == Stored.DEBT_SETTLEMENT) {
+            DebtSettlement settled = DebtSettlement.read(new Decoder(event.value()));
+            return new Event.View(
+                    settled.placed().entry().kind() == EntryKind.DEBT_REPAID
+                            ? EventTypes.DEBT_REPAID
+                            : EventTypes.DEBT_WRITTEN_OFF,
+                    event.key(),
+                    settled.placed().posted().postedAtMs(),
+                    json -> DebtRoutes.show(settled, placement, json));
+        }
         if (event.kind() != Stored.FILED) {
             return view(event, roster, showCheckout);
         }

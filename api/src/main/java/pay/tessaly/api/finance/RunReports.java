@@ -20,6 +20,7 @@ import pay.tessaly.money.journal.GatewayFunds;
 import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.journal.Totals;
+import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.statement.LedgerQuery;
 
 /** What a payout run would pay, and whom one didn't. */
@@ -31,7 +32,12 @@ public final class RunReports {
     private RunReports() {}
 
     private static void preview(Exchange exchange) {
-        Terms terms = new Terms(Valid.currency("currency", exchange.target().parameter("currency")), minimum(exchange));
+        String group = exchange.target().parameter("group");
+        Terms terms = new Terms(
+                Valid.currency("currency", exchange.target().parameter("currency")),
+                minimum(exchange),
+                GatewayNumber.BY_HASH,
+                group == null ? "" : RunRoutes.group(exchange, group));
 
         List<Progress> steps = new ArrayList<>();
         Fanout.forEach(

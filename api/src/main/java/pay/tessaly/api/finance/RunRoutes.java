@@ -15,8 +15,9 @@ import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Route.Trait;
 import pay.tessaly.api.RulesForNew;
 import pay.tessaly.api.Scope;
-import pay.tessaly.api.Times;
+import pay.tessaly.api.Valid;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
@@ -38,7 +39,6 @@ import pay.tessaly.money.saga.Verdict;
 public final class RunRoutes {
     private static final String RUN = "/v1/payout-runs/{id}";
     private static final String SCHEDULE = "/v1/payout-schedules/{id}";
-    private static final long MAX_EVERY_S = 366 * 86_400L;
 
     public static final List<Route> ALL = List.of(
             new Route("PUT", RUN, Access.FINANCE, RunRoutes::start)
@@ -67,7 +67,7 @@ public final class RunRoutes {
     private static void start(Exchange exchange) {
         String id = id(exchange, Run.MAX_ID_CHARS);
 
-        Terms terms = terms(exchange, exchange.body(Set.of("currency", "minimum", "gateway")));
+        Terms terms = terms(exchange, exchange.body(Set.of("currency", "minimum", "gateway", "group")));
 
         new RulesForNew(exchange, Ledgers.home(exchange), new Query.OfFinance(Subject.RUN.of(id)))
                 .check(
@@ -195,12 +195,10 @@ public final class RunRoutes {
     private static void addSchedule(Exchange exchange) {
         String id = id(exchange, Schedule.MAX_ID_CHARS);
 
-        Fields body = exchange.body(Set.of("currency", "minimum", "gateway", "every_s", "first_at"));
-        long firstAtMs = body.has("first_at") ? Times.startMs("first_at", body.text("first_at")) : 0;
-        if (body.has("first_at") && firstAtMs <= 0) {
-            throw body.invalid("first_at", "must be after 1970");
-        }
-        var plan = new Schedule.Plan(terms(exchange, body), body.whole("every_s", 1, MAX_EVERY_S) * 1000, firstAtMs);
+        Fields body = exchange.body(
+                Set.of("currency", "minimum", "gateway", "group", "every_s", "first_at", "cron", "time_zone"));
+        FinanceCommand.AddSchedule add = ScheduleFields.read(exchange, id, body, terms(exchange, body));
+        Schedule.Plan plan = add.plan();
         new RulesForNew(exchange, Ledgers.home(exchange), new Query.OfFinance(Subject.SCHEDULE.of(id)))
                 .check(
                         () -> {
@@ -210,15 +208,14 @@ public final class RunRoutes {
                         },
                         _ -> true,
                         () -> onceAllowed(
-                                exchange,
-                                Subject.SCHEDULE.of(id),
-                                plan.terms(),
-                                () -> writeSchedule(exchange, new FinanceCommand.AddSchedule(id, plan))));
+                                exchange, Subject.SCHEDULE.of(id), plan.terms(), () -> writeSchedule(exchange, add)));
     }
 
     /** Counted from now, a schedule of the lost cluster's would get other times, and its pending payouts wouldn't be found. */
     private static void requireTimesIfRestored(Exchange exchange, Fields body) {
-        if (!body.has("first_at") && !RecoveryStage.of(exchange.placement()).hasResumed()) {
+        if (!body.has("first_at")
+                && !body.has("cron")
+                && !RecoveryStage.of(exchange.placement()).hasResumed()) {
             throw new Problem(
                     422,
                     "first_at_needed",
@@ -264,7 +261,7 @@ public final class RunRoutes {
         json.writeStringProperty("id", schedule.id())
                 .writeStringProperty("status", schedule.stopped() ? "stopped" : "active");
         show(exchange, schedule.plan().terms(), json);
-        json.writeNumberProperty("every_s", schedule.plan().everyMs() / 1000);
+        ScheduleFields.write(schedule.plan(), json);
         Json.optional(json, "next_at", schedule.stopped() ? "" : Json.time(schedule.nextAtMs()));
     }
 
@@ -272,7 +269,13 @@ public final class RunRoutes {
         return new Terms(
                 body.currency("currency"),
                 body.whole("minimum", 0, Split.MAX_AMOUNT, 0),
-                GatewayJson.wanted(exchange, body));
+                GatewayJson.wanted(exchange, body),
+                body.has("group") ? group(exchange, body.text("group")) : "");
+    }
+
+    static String group(Exchange exchange, String name) {
+        exchange.requireLevel(FeatureLevel.V0_7);
+        return Valid.id("group", name);
     }
 
     static void show(Exchange exchange, Terms terms, JsonBuffer json) {
@@ -284,6 +287,7 @@ public final class RunRoutes {
             GatewayJson.write(terms.gateway(), "", roster, json);
         }
         json.writeStringProperty("currency", terms.currency()).writeNumberProperty("minimum", terms.minimum());
+        Json.optional(json, "group", terms.group());
     }
 
     private static String id(Exchange exchange, int maxChars) {

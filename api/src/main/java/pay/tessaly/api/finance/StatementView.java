@@ -32,7 +32,7 @@ import pay.tessaly.money.statement.Statement;
 record StatementView(
         Placement placement, int ledgerShard, LedgerQuery.StatementPage query, Statement page, boolean closed) {
     private static final String COLUMNS = "posted_at,entry,kind,checkout,reference,gateway_operation,reason,"
-            + "currency,amount,fee,tax,payable_change,payable,in_transit,pending\r\n";
+            + "currency,amount,fee,tax,payable_change,payable,in_transit,pending";
 
     /** An entry, with what it did to the payable balance, and the totals after it. */
     private record Line(PlacedEntry placed, BigInteger change, Totals after) {}
@@ -40,7 +40,8 @@ record StatementView(
     static void balances(Totals totals, JsonBuffer json) {
         json.writeNumberProperty("payable", totals.balance(PAYABLE))
                 .writeNumberProperty("in_transit", totals.balance(IN_TRANSIT))
-                .writeNumberProperty("pending", totals.balance(PENDING));
+                .writeNumberProperty("pending", totals.balance(PENDING))
+                .writeNumberProperty("reserve", totals.balance(Account.RESERVE));
     }
 
     void json(JsonBuffer json) {
@@ -67,7 +68,9 @@ record StatementView(
         int decimals = Csv.decimals(query.currency(), majorUnits);
         StringBuilder csv = new StringBuilder();
         if (query.whole().equals(Span.UNSET)) {
-            csv.append(COLUMNS).append(balanceRow(!query.newestFirst(), decimals));
+            csv.append(COLUMNS)
+                    .append(hasReserve() ? ",reserve\r\n" : "\r\n")
+                    .append(balanceRow(!query.newestFirst(), decimals));
         }
         lines().stream()
                 .filter(line -> !hasSigns() || concernsSeller(line.placed.entry()))
@@ -84,6 +87,11 @@ record StatementView(
         return placement.featureLevel().atLeast(FeatureLevel.V0_5);
     }
 
+    /** Likewise, release 0.6 has no column for it. */
+    private boolean hasReserve() {
+        return placement.featureLevel().atLeast(FeatureLevel.V0_7);
+    }
+
     private String balanceRow(boolean opening, int decimals) {
         return ",," + (opening ? "opening" : "closing") + "_balance,,,,," + query.currency() + ",,,,"
                 + endOfRow(opening ? page.opening() : page.closing(), decimals);
@@ -94,13 +102,13 @@ record StatementView(
         return (entry.adjustment() == null && !entry.kind().isAboutBreak()) || entry.changeOf(PAYABLE) != 0;
     }
 
-    /** Amount, fee and tax are signed changes. The first less the others is what the entry adds to payable and pending together. */
+    /** Amount, fee and tax are signed changes. The first less the others is what the entry adds to payable, pending and the reserve together. */
     private String row(Line line, int decimals) {
         Entry entry = line.placed.entry();
         long fee = hasSigns() ? entry.changeOf(Account.FEES) : entry.split().fee();
         long tax = hasSigns() ? entry.changeOf(Account.TAX) : entry.split().tax();
         long gross = hasSigns()
-                ? entry.changeOf(PAYABLE) + entry.changeOf(PENDING) + fee + tax
+                ? entry.changeOf(PAYABLE) + entry.changeOf(PENDING) + entry.changeOf(Account.RESERVE) + fee + tax
                 : entry.split().amount();
         Adjustment adjustment = entry.adjustment();
         return String.join(
@@ -120,8 +128,9 @@ record StatementView(
                 + endOfRow(line.after, decimals);
     }
 
-    private static String endOfRow(Totals totals, int decimals) {
-        return Stream.of(PAYABLE, IN_TRANSIT, PENDING)
+    private String endOfRow(Totals totals, int decimals) {
+        return Stream.of(PAYABLE, IN_TRANSIT, PENDING, Account.RESERVE)
+                .filter(account -> account != Account.RESERVE || hasReserve())
                 .map(account -> amount(totals.balance(account), decimals))
                 .collect(joining(",", ",", "\r\n"));
     }

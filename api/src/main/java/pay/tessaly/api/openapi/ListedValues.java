@@ -59,7 +59,8 @@ final class ListedValues {
             case "leg" -> "EndedLeg";
             case "refund" -> type.equals("refund.returned") ? "LateFact" : "Refund";
             case "payout" -> "Payout";
-            case "adjustment" -> "Entry";
+            case "adjustment", "debt" -> "Entry";
+            case "settings" -> "SellerSettings";
             case "hold" -> "Hold";
             case "approval" -> "Approval";
             case "audit" -> "Audited";

@@ -38,6 +38,7 @@ public final class OpenApi {
             "events",
             "audit",
             "approvals",
+            "risk",
             "gateways",
             "operations",
             "console");

@@ -2,12 +2,14 @@ package pay.tessaly.api.reconcile;
 
 import java.util.List;
 import java.util.Set;
+import pay.tessaly.api.Allowance;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.FundingJson;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Trait;
+import pay.tessaly.api.Scope;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.money.checkout.CheckoutCommand;
@@ -21,7 +23,9 @@ public final class ShareRoutes {
     private static final String PATH = "/v1/late-facts/{id}/shares";
 
     public static final List<Route> ALL = List.of(
-            new Route("PUT", PATH, Route.Access.FINANCE, ShareRoutes::divide).that(Trait.CHECKS_AMOUNT),
+            new Route("PUT", PATH, Route.Access.FINANCE, ShareRoutes::divide)
+                    .alsoFor(Scope.ADJUSTMENTS)
+                    .that(Trait.CHECKS_AMOUNT, Trait.CHECKS_ALLOWANCE),
             new Route("GET", PATH, Route.Access.READ, ShareRoutes::read));
 
     private ShareRoutes() {}
@@ -39,10 +43,11 @@ public final class ShareRoutes {
             exchange.key().limits().require(fact.currency(), fact.amount());
             var asked =
                     new CheckoutCommand.Divide(fact.checkout(), fact.movement().id(), shares);
-            exchange.write(
+            Runnable divide = () -> exchange.write(
                     AllocationRoutes.ownerOf(fact, exchange),
                     Requesters.sign(exchange, asked),
                     _ -> showOncePosted(exchange, fact, AllocationRoutes.POLLS));
+            new Allowance(exchange).check(fact.currency(), fact.amount(), divide);
         });
     }
 

@@ -133,6 +133,7 @@ schemas:
       currency: {$ref: Currency}
       payable: {$ref: Total}
       in_transit: {$ref: Total}
+      reserve: {$ref: Total}
       pending: {$ref: Total}
   EntryKind: {type: string}
   Funds:
@@ -200,6 +201,9 @@ schemas:
       payout: {$ref: Id}
       adjustment: {$ref: Id}
       remittance: {$ref: Id}
+      repayment: {$ref: Id}
+      write_off: {$ref: Id}
+      for_checkout: {type: string, description: The checkout that caused an entry of the reserve.}
       break: {$ref: Id}
       cause: {type: string}
       reason: {$ref: Reason}

@@ -283,7 +283,7 @@ schemas:
       id: {$ref: Id}
       status: {type: string, enum: [pending, paid, failed, returned]}
       version: {$ref: Version}
-      reason: {type: string, enum: [insufficient_funds, declined, held]}
+      reason: {type: string, enum: [insufficient_funds, declined, held, in_debt]}
       decline_code: {$ref: DeclineCode}
       seller: {$ref: Id}
       currency: {$ref: Currency}

@@ -33,6 +33,7 @@ calls:
     query: [currency]
     parameters:
       - {name: minimum, in: query, schema: {$ref: Part}}
+      - {name: group, in: query, schema: {$ref: PayoutGroup}}
     answers: {200: PayoutRunPreview}
   GET /v1/payout-runs:
     operationId: listPayoutRuns
@@ -125,6 +126,7 @@ schemas:
     properties:
       currency: {$ref: Currency}
       minimum: {$ref: Part}
+      group: {$ref: PayoutGroup}
       gateway: {type: string, description: "The one that pays every seller. By default each is paid by one that has the money."}
   PayoutRun:
     type: object
@@ -138,6 +140,7 @@ schemas:
       status: {type: string, enum: [running, completed, canceling, canceled]}
       currency: {$ref: Currency}
       minimum: {$ref: Part}
+      group: {$ref: PayoutGroup}
       schedule: {$ref: Id}
       payout_id: {$ref: Id}
       created_at: {$ref: Time}
@@ -158,6 +161,7 @@ schemas:
       insufficient_funds: {$ref: Tally}
       later_run: {$ref: Tally}
       too_large: {$ref: Tally}
+      in_debt: {$ref: Tally}
       gateway: {type: string, description: "The one that pays every seller. By default each is paid by one that has the money."}
   Tally:
     type: object
@@ -171,6 +175,7 @@ schemas:
     properties:
       currency: {$ref: Currency}
       minimum: {$ref: Part}
+      group: {$ref: PayoutGroup}
       due: {$ref: Tally}
       held: {$ref: Tally}
       available: {type: integer, format: int64, description: "What the gateways hold by the ledger, less payouts and refunds that are under way."}
@@ -180,7 +185,7 @@ schemas:
     required: [seller, reason, amount]
     properties:
       seller: {$ref: Id}
-      reason: {type: string, enum: [declined, held, id_taken, canceled, insufficient_funds, later_run, too_large], description: "The amount is what the run left unpaid of the balance. `insufficient_funds` means that the balance fell before its last part started, and `later_run` that another run took that part over. For a seller whom a canceled run never reached, it is the balance now."}
+      reason: {type: string, enum: [declined, held, id_taken, canceled, insufficient_funds, later_run, too_large, in_debt], description: "The amount is what the run left unpaid of the balance. `insufficient_funds` means that the balance fell before its last part started, and `later_run` that another run took that part over. For a seller whom a canceled run never reached, it is the balance now."}
       amount: {$ref: Total}
   UnpaidPage:
     type: object
@@ -198,22 +203,28 @@ schemas:
       next: {type: string}
   PayoutScheduleRequest:
     type: object
-    required: [currency, every_s]
+    required: [currency]
     properties:
       currency: {$ref: Currency}
       minimum: {$ref: Part}
+      group: {$ref: PayoutGroup}
       every_s: {type: integer, minimum: 1, maximum: 31622400}
+      cron: {type: string, description: 'In place of every_s: minute, hour, day of the month, month and day of the week, as in `0 6 * * MON`.'}
+      time_zone: {type: string, description: "That of cron, such as Europe/Paris. The default is UTC."}
       first_at: {type: string, description: A time or a UTC day. The default is one interval from now.}
       gateway: {type: string, description: "The one that pays every seller. By default each is paid by one that has the money."}
   PayoutSchedule:
     type: object
-    required: [id, status, currency, minimum, every_s]
+    required: [id, status, currency, minimum]
     properties:
       id: {$ref: Id}
       status: {type: string, enum: [active, stopped]}
       currency: {$ref: Currency}
       minimum: {$ref: Part}
+      group: {$ref: PayoutGroup}
       every_s: {type: integer}
+      cron: {type: string}
+      time_zone: {type: string}
       next_at: {$ref: Time}
       gateway: {type: string, description: "The one that pays every seller. By default each is paid by one that has the money."}
   PayoutSchedules:

@@ -66,6 +66,7 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
             case Stored.CHECKOUT, Stored.ENDED_LEG, Stored.REFUND, Stored.PAYOUT, Stored.BREAK, Stored.RELEASED_FUNDS ->
                 true;
             case Stored.CHALLENGE_STEP, Stored.RELEASE_EVENT, Stored.NEW_HOLD, Stored.APPROVAL -> true;
+            case Stored.SELLER_SETTINGS, Stored.DEBT_SETTLEMENT -> true;
             case Stored.ACT -> AuditLog.isEvent(item.value().fork());
             case Stored.FILED ->
                 Finance.isAdjustment(item.key())

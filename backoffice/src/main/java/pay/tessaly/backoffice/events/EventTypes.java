@@ -11,6 +11,9 @@ import pay.tessaly.money.saga.Stored;
 public final class EventTypes {
     public static final String AUTHORIZED = "checkout.authorized";
     public static final String DECLINED = "checkout.requires_payment_method";
+    public static final String SETTINGS_CHANGED = "settings.changed";
+    public static final String DEBT_REPAID = "debt.repaid";
+    public static final String DEBT_WRITTEN_OFF = "debt.written_off";
     public static final String ADJUSTED = "adjustment.posted";
     public static final String RUN_FINISHED = "run.finished";
     public static final String HOLD_PLACED = "hold.placed";
@@ -49,7 +52,16 @@ public final class EventTypes {
             Stream.of(Approval.Status.values()).map(EventTypes::of).toList();
 
     public static final List<String> ALL = Stream.of(
-                    BEFORE_0_7, List.of(HOLD_PLACED, HOLD_RELEASED, AUDITED, DECLINED), OF_APPROVALS)
+                    BEFORE_0_7,
+                    List.of(
+                            HOLD_PLACED,
+                            HOLD_RELEASED,
+                            AUDITED,
+                            DECLINED,
+                            SETTINGS_CHANGED,
+                            DEBT_REPAID,
+                            DEBT_WRITTEN_OFF),
+                    OF_APPROVALS)
             .flatMap(List::stream)
             .toList();
 
@@ -76,6 +88,8 @@ public final class EventTypes {
             case "break.opened", "break.resolved" -> kind == Stored.BREAK;
             case "funds.released" -> kind == Stored.RELEASED_FUNDS || kind == Stored.RELEASE_EVENT;
             case ADJUSTED, RUN_FINISHED, HOLD_PLACED, HOLD_RELEASED -> kind == Stored.FILED;
+            case SETTINGS_CHANGED -> kind == Stored.SELLER_SETTINGS;
+            case DEBT_REPAID, DEBT_WRITTEN_OFF -> kind == Stored.DEBT_SETTLEMENT;
             case AUDITED -> kind == Stored.ACT;
             default ->
                 OF_APPROVALS.contains(type)

@@ -19,11 +19,13 @@ import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.PayoutGate;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.engine.shard.Timetable;
 import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.finance.FinanceQuery.Subject;
 import pay.tessaly.money.finance.Progress;
 import pay.tessaly.money.finance.Run;
+import pay.tessaly.money.finance.Schedule;
 import pay.tessaly.money.finance.Sweep;
 import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.ledger.LedgerCommand;
@@ -98,9 +100,8 @@ public final class RunDriver {
         }
         // Until a restored cluster is promoted, a schedule that was stopped after the backup is still being stopped
         // again.
-        if (finance.schedules().anyDue(reactor.loop().wallMs())
-                && RecoveryStage.of(reactor.view().placement()) != RecoveryStage.STANDBY) {
-            propose(new FinanceCommand.StartDueRuns());
+        if (RecoveryStage.of(reactor.view().placement()) != RecoveryStage.STANDBY) {
+            startDueRuns(reactor.loop().wallMs());
         }
         if (!finance.runs().open().isEmpty() && reactor.loop().nowMs() >= pollDueMs) {
             pollDueMs = reactor.loop().nowMs() + POLL_MS_PER_SHARD * shards().size();
@@ -196,6 +197,17 @@ public final class RunDriver {
 
     private boolean choosesGateways() {
         return finance.knowsGateways() && OtherHoldings.matter(reactor.view().newest());
+    }
+
+    private void startDueRuns(long wallMs) {
+        if (finance.schedules().anyDue(wallMs)) {
+            propose(new FinanceCommand.StartDueRuns());
+        }
+        for (Schedule due : finance.schedules().dueByCron(wallMs)) {
+            Timetable times = Timetable.of(due.plan());
+            long timeMs = Math.max(due.nextAtMs(), times.lastTimeBy(wallMs));
+            propose(new FinanceCommand.StartCronRun(due.id(), timeMs, times.nextAfter(wallMs)));
+        }
     }
 
     /** Unless every ledger shard answers, a later tick asks again. */

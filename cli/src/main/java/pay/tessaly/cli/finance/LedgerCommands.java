@@ -70,6 +70,7 @@ public final class LedgerCommands extends RemoteCommand {
                 "payable_change",
                 "balance/payable",
                 "balance/pending",
+                "balance/reserve",
                 "balance/in_transit");
         if (page.path("next").asString("").isEmpty()) {
             OUT.printf(

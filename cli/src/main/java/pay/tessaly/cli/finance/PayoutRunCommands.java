@@ -3,6 +3,7 @@ package pay.tessaly.cli.finance;
 import static pay.tessaly.cli.remote.Remote.fields;
 import static pay.tessaly.client.Paths.path;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.remote.Remote;
@@ -35,14 +36,47 @@ public final class PayoutRunCommands extends RemoteCommand {
                 paramLabel = "NAME",
                 description = "The gateway that pays all. Default: for each, one that has the money.")
         private @Nullable String gateway;
+
+        @Option(
+                names = "--group",
+                paramLabel = "NAME",
+                description = "Pay this payout group. Default: the sellers who are in none.")
+        private @Nullable String group;
+
+        Map<String, Object> body() {
+            return fields("currency", currency, "minimum", minimum, "gateway", gateway, "group", group);
+        }
+    }
+
+    /** When a schedule starts its runs. */
+    static final class Times {
+        @Option(names = "--every-s", paramLabel = "SECONDS", description = "86400 is daily.")
+        private @Nullable Long everyS;
+
+        @Option(
+                names = "--first-at",
+                paramLabel = "TIME",
+                description = "With --every-s. Default: one interval from now.")
+        private @Nullable String firstAt;
+
+        @Option(
+                names = "--cron",
+                paramLabel = "EXPRESSION",
+                description = "In place of --every-s, such as '0 6 * * MON'.")
+        private @Nullable String cron;
+
+        @Option(
+                names = "--time-zone",
+                paramLabel = "NAME",
+                description = "That of --cron, such as Europe/Paris. Default: UTC.")
+        private @Nullable String zone;
     }
 
     @Command(description = "Start a run, follow it, and print its summary. The run goes on if this command is stopped.")
     int start(@Parameters(paramLabel = "ID", description = "Its id, which you choose.") String id, @Mixin Terms terms)
             throws InterruptedException {
         Remote node = remote();
-        JsonNode run = node.put(
-                path(RUN, id), fields("currency", terms.currency, "minimum", terms.minimum, "gateway", terms.gateway));
+        JsonNode run = node.put(path(RUN, id), terms.body());
         for (int polls = 1; !run.has("finished_at"); polls++) {
             Thread.sleep(Remote.POLL);
             try {
@@ -86,29 +120,19 @@ public final class PayoutRunCommands extends RemoteCommand {
         output.object(remote().call("POST", path(RUN + "/cancel", id)));
     }
 
-    @Command(description = "Start a run at fixed intervals.")
+    @Command(description = "Start a run at fixed intervals, or by the calendar.")
     void schedule(
             @Parameters(paramLabel = "ID", description = "Its id, which you choose.") String id,
             @Mixin Terms terms,
-            @Option(names = "--every-s", required = true, paramLabel = "SECONDS", description = "86400 is daily.")
-                    long everyS,
-            @Option(names = "--first-at", paramLabel = "TIME", description = "Default: one interval from now.")
-                    @Nullable
-                    String firstAt)
+            @Mixin Times times)
             throws InterruptedException {
-        output.object(remote().put(
-                        path(SCHEDULE, id),
-                        fields(
-                                "currency",
-                                terms.currency,
-                                "minimum",
-                                terms.minimum,
-                                "gateway",
-                                terms.gateway,
-                                "every_s",
-                                everyS,
-                                "first_at",
-                                firstAt)));
+        if ((times.everyS == null) == (times.cron == null)) {
+            throw CommandFailure.misuse("give either --every-s or --cron");
+        }
+        Map<String, Object> body = terms.body();
+        body.putAll(fields(
+                "every_s", times.everyS, "first_at", times.firstAt, "cron", times.cron, "time_zone", times.zone));
+        output.object(remote().put(path(SCHEDULE, id), body));
     }
 
     @Command(description = "The active schedules.")

@@ -43,7 +43,11 @@ public final class LedgerLeader extends SagaLeader {
         super(context, leader, ledger);
         this.ledger = ledger;
 
-        releases = new TimedReleases(context.reactor(), leader, ledger.pending());
+        releases = new TimedReleases(
+                context.reactor(),
+                leader,
+                ledger.pending(),
+                ledger.finance().risk().reserves());
         funds = new FundsDesk(context.reactor().loop(), leader, ledger.finance()::answer);
         screen = new LedgerScreen(context, ledger, calls, releases, funds);
         duties = backOffice.start(leader, new AdmittedRuns(context, screen, admission, dispatcher));

@@ -7,11 +7,13 @@ import pay.tessaly.engine.admission.LostCommits;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.engine.recovery.RecoveryStage;
+import pay.tessaly.money.finance.FinanceCommand;
+import pay.tessaly.money.finance.Reserves;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.pending.PendingFunds;
 
 /**
- * A ledger leader's part in releasing funds at their time. A million legs may name the same midnight, so it goes in small
+ * A ledger leader's part in releasing pending funds and reserves at their time. A million legs may name the same midnight, so it goes in small
  * steps, and yields to the shard's other work. It has no state to lose: the shard decides what is due.
  */
 final class TimedReleases {
@@ -23,13 +25,18 @@ final class TimedReleases {
     private static final long HURRY_AT_LAG_MS = 1000;
     private static final int LEGS_A_STEP = 512;
 
+    /** Each may read a hundred entries of its statement. */
+    private static final int RESERVES_A_STEP = 2;
+
     private final Reactor reactor;
     private final Leader leader;
     private final PendingFunds pending;
+    private final Reserves reserves;
     private final BackgroundPace pace;
     private boolean stepping;
 
-    TimedReleases(Reactor reactor, Leader leader, PendingFunds pending) {
+    TimedReleases(Reactor reactor, Leader leader, PendingFunds pending, Reserves reserves) {
+        this.reserves = reserves;
         this.reactor = reactor;
         this.leader = leader;
         this.pending = pending;
@@ -43,13 +50,20 @@ final class TimedReleases {
     }
 
     private void step() {
-        stepping = pending.nextDueMs() <= reactor.loop().wallMs()
+        boolean hasLegs = pending.nextDueMs() <= reactor.loop().wallMs();
+        boolean hasReserves = reserves.nextDueMs() <= reactor.loop().wallMs();
+        stepping = (hasLegs || hasReserves)
                 && leader.holdsLease()
                 && !isStandingBy()
                 && LostCommits.refusalIfPossible(leader) == null
                 && pace.takeStep();
         if (stepping) {
-            leader.propose(new LedgerCommand.ReleaseDue(LEGS_A_STEP));
+            if (hasLegs) {
+                leader.propose(new LedgerCommand.ReleaseDue(LEGS_A_STEP));
+            }
+            if (hasReserves) {
+                leader.propose(new LedgerCommand.OfFinance(new FinanceCommand.ReleaseReserves(RESERVES_A_STEP)));
+            }
             leader.later(lagMs() > HURRY_AT_LAG_MS ? HURRIED_STEP_EVERY_MS : STEP_EVERY_MS, this::step);
         }
     }

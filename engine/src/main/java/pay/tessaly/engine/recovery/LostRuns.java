@@ -6,12 +6,14 @@ import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.GatewayOperation;
+import pay.tessaly.engine.shard.Timetable;
 import pay.tessaly.money.checkout.Trace;
 import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.finance.Run;
@@ -40,7 +42,7 @@ final class LostRuns {
         final String key;
         final String currency;
         final LongFunction<String> runIdAt;
-        final long everyMs;
+        final LongUnaryOperator lastTimeBy;
         final long latestMs;
         final long earliestMs;
 
@@ -62,9 +64,9 @@ final class LostRuns {
             key = "schedule:" + schedule.id();
             currency = schedule.plan().terms().currency();
             runIdAt = schedule::runIdAt;
-            everyMs = schedule.plan().everyMs();
-            latestMs = schedule.lastTimeBy(promotedAtMs);
-            earliestMs = Math.max(schedule.plan().firstAtMs(), schedule.lastTimeBy(backupAtMs));
+            lastTimeBy = Timetable.lastTimesOf(schedule);
+            latestMs = lastTimeBy.applyAsLong(promotedAtMs);
+            earliestMs = Math.max(schedule.plan().firstAtMs(), lastTimeBy.applyAsLong(backupAtMs));
             timeMs = latestMs;
             joiningMs = latestMs;
         }
@@ -74,9 +76,13 @@ final class LostRuns {
             key = "run:" + run.id();
             currency = run.terms().currency();
             runIdAt = _ -> run.id();
-            everyMs = 1;
+            lastTimeBy = LongUnaryOperator.identity();
             latestMs = 0;
             earliestMs = 0;
+        }
+
+        long timeBefore(long laterMs) {
+            return Math.min(laterMs - 1, lastTimeBy.applyAsLong(laterMs - 1));
         }
 
         boolean endsWith(Run run) {
@@ -209,7 +215,7 @@ final class LostRuns {
         long timeMs = walk.joiningMs;
         walk.hasSellers |= walk.concerns(accounts);
         if (walk.concerns(accounts) && timeMs > walk.timeMs) {
-            walk.joiningMs -= walk.everyMs;
+            walk.joiningMs = walk.timeBefore(timeMs);
             search(walk, accounts.seller(), timeMs);
         } else {
             walk.joined++;
@@ -221,7 +227,7 @@ final class LostRuns {
         long timeMs = walk.timeMs;
         if (++walk.account == walk.joined) {
             walk.account = 0;
-            walk.timeMs -= walk.everyMs;
+            walk.timeMs = walk.timeBefore(timeMs);
         }
         if (walk.concerns(accounts)) {
             search(walk, accounts.seller(), timeMs);

@@ -11,6 +11,8 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.Balances;
+import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.GatewayFunds;
 import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Journal;
@@ -41,6 +43,8 @@ public final class Finance implements Encodable {
     private final HeldTax heldTax;
     private final Remittances remittances;
     private final Adjustments adjustments;
+    private final SellerRisk risk;
+    private final Debts debts;
 
     public Finance(ShardHistory history, Supplier<FeatureLevel> level, Journal journal, Payer payer) {
 
@@ -49,7 +53,9 @@ public final class Finance implements Encodable {
         balances = journal.balances();
         gatewayFunds = journal.gatewayFunds();
         holds = new Holds(history, notices, level);
-        sweeps = new Sweeps(history, level, journal, payer, holds);
+        risk = new SellerRisk(history, journal);
+        debts = new Debts(history, journal);
+        sweeps = new Sweeps(history, level, journal, payer, holds, risk);
         runs = new Runs(history, notices);
         schedules = new Schedules(history, runs);
         heldTax = new HeldTax(history, journal, notices);
@@ -100,7 +106,11 @@ public final class Finance implements Encodable {
                 totals.forEach(total -> gatewayFunds.loans().receive(currency, total));
                 yield Verdict.OK;
             }
-            case FinanceCommand.AddSchedule(String id, Schedule.Plan plan) -> schedules.add(id, plan, nowMs, effects);
+            case FinanceCommand.AddSchedule add -> schedules.add(add.id(), add.plan(), add.cronAtMs(), nowMs, effects);
+            case FinanceCommand.StartCronRun due -> schedules.startByCron(due, nowMs);
+            case FinanceCommand.SetSettings asked -> risk.set(asked, nowMs, effects);
+            case FinanceCommand.ReleaseReserves(int limit) -> risk.reserves().releaseDue(limit, nowMs);
+            case FinanceCommand.SettleDebt(Entry entry, String reason) -> debts.settle(entry, reason, nowMs, effects);
             case FinanceCommand.StopSchedule(String id) -> schedules.stop(id, effects);
             case FinanceCommand.StartDueRuns() -> schedules.startDue(nowMs);
             case FinanceCommand.Delivered(long number) -> notices.delivered(number);
@@ -118,6 +128,9 @@ public final class Finance implements Encodable {
             case REMITTANCE -> found(remittances.find(id));
             case REMITTANCES ->
                 remittances.ids.page(query.from(), query.limit(), in -> requireNonNull(remittances.find(in.text())));
+            case SETTINGS -> Reply.of(risk.settingsOf(query.seller()));
+            case REPAYMENT -> found(debts.find(EntryKind.DEBT_REPAID, query.seller(), id));
+            case WRITE_OFF -> found(debts.find(EntryKind.DEBT_WRITTEN_OFF, query.seller(), id));
             case HOLD -> found(holds.find(query.seller(), id));
             case HOLDS -> Reply.of(out -> out.list(holds.on(query.seller()), Hold::write));
             case RUN -> found(runs.find(id));
@@ -196,6 +209,10 @@ public final class Finance implements Encodable {
         return notices;
     }
 
+    public SellerRisk risk() {
+        return risk;
+    }
+
     public Holds holds() {
         return holds;
     }
@@ -218,6 +235,9 @@ public final class Finance implements Encodable {
         if (knowsGateways()) {
             gatewayFunds.write(out);
         }
+        if (level.get().atLeast(FeatureLevel.V0_7)) {
+            risk.write(out);
+        }
     }
 
     public void load(Decoder in) {
@@ -228,6 +248,9 @@ public final class Finance implements Encodable {
         schedules.load(in);
         if (knowsGateways()) {
             gatewayFunds.load(in);
+        }
+        if (level.get().atLeast(FeatureLevel.V0_7)) {
+            risk.load(in);
         }
     }
 }

@@ -16,6 +16,7 @@ import pay.tessaly.money.journal.Loans;
 import pay.tessaly.money.journal.Misplaced;
 import pay.tessaly.money.saga.GatewaySet;
 import pay.tessaly.money.saga.Origin;
+import pay.tessaly.money.saga.Requester;
 import pay.tessaly.money.saga.Verdict;
 
 /** Everything that can change {@link Finance}. Each may arrive twice, or late. */
@@ -177,7 +178,50 @@ public sealed interface FinanceCommand extends Encodable {
         }
     }
 
-    record AddSchedule(String id, Schedule.Plan plan) implements FinanceCommand {}
+    /** @param cronAtMs the first time of a plan that has a cron expression */
+    record AddSchedule(String id, Schedule.Plan plan, long cronAtMs) implements FinanceCommand {
+        public AddSchedule(String id, Schedule.Plan plan) {
+            this(id, plan, 0);
+        }
+
+        private static AddSchedule readTerms(Decoder in) {
+            String id = in.text();
+            Schedule.Plan plan = Schedule.Plan.read(in);
+            return new AddSchedule(id, plan, plan.isCron() ? in.number() : 0);
+        }
+    }
+
+    /** @param timeMs the latest of the schedule's times that has come */
+    record StartCronRun(String schedule, long timeMs, long nextAtMs) implements FinanceCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_7;
+        }
+    }
+
+    record SetSettings(String seller, SellerTerms terms, long ifVersion, Requester requester)
+            implements FinanceCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_7;
+        }
+    }
+
+    /** Looks at the reserves of so many sellers at most. */
+    record ReleaseReserves(int limit) implements FinanceCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_7;
+        }
+    }
+
+    /** @param entry a repayment or a write-off */
+    record SettleDebt(Entry entry, String reason) implements FinanceCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_7;
+        }
+    }
 
     record StopSchedule(String id) implements FinanceCommand {}
 
@@ -227,8 +271,23 @@ public sealed interface FinanceCommand extends Encodable {
             case Advance step -> step.writeTerms(out.number(10));
             case CountGatewayFunds(int gateways) -> out.number(18).number(gateways);
             case MoveMisplaced(List<Misplaced> all) -> out.number(25).list(all, Misplaced::write);
-            case AddSchedule(String id, Schedule.Plan plan) ->
+            case AddSchedule(String id, Schedule.Plan plan, long cronAtMs) -> {
                 plan.write(out.number(11).text(id));
+                if (plan.isCron()) {
+                    out.number(cronAtMs);
+                }
+            }
+            case StartCronRun(String schedule, long timeMs, long nextAtMs) ->
+                out.number(40).text(schedule).number(timeMs).number(nextAtMs);
+            case SetSettings set -> {
+                set.terms.write(out.number(41).text(set.seller));
+                set.requester.write(out.number(set.ifVersion));
+            }
+            case ReleaseReserves(int limit) -> out.number(42).number(limit);
+            case SettleDebt(Entry entry, String reason) -> {
+                entry.write(out.number(43));
+                out.text(reason);
+            }
             case Restored(long clusterId) -> out.number(30).number(clusterId);
             case CountRecovered(String run) -> out.number(31).text(run);
             case Lend(long clusterId, String currency, Loans.Total asked) ->
@@ -260,7 +319,7 @@ public sealed interface FinanceCommand extends Encodable {
             case 8 -> new StartSweep(in.text(), Terms.read(in));
             case 9 -> new StopSweep(in.text());
             case 10 -> Advance.readTerms(in);
-            case 11 -> new AddSchedule(in.text(), Schedule.Plan.read(in));
+            case 11 -> AddSchedule.readTerms(in);
             case 12 -> new StopSchedule(in.text());
             case 13 -> new StartDueRuns();
             case 14 -> new Delivered(in.number());
@@ -273,6 +332,10 @@ public sealed interface FinanceCommand extends Encodable {
             case 31 -> new CountRecovered(in.text());
             case 60 -> new Lend(in.number(), in.text(), Loans.Total.read(in));
             case 61 -> new TakeLoans(in.number(), in.text(), in.list(Loans.Total::read));
+            case 40 -> new StartCronRun(in.text(), in.number(), in.number());
+            case 41 -> new SetSettings(in.text(), SellerTerms.read(in), in.number(), Requester.read(in));
+            case 42 -> new ReleaseReserves(in.count());
+            case 43 -> new SettleDebt(Entry.read(in), in.text());
             default -> throw MalformedException.unknown("finance command", tag);
         };
     }

@@ -39,7 +39,11 @@ public record FinanceQuery(Subject subject, String seller, String id, long from,
         /** Its leader's {@link LeaderTime}. Since V0_6. */
         LEADER_TIME,
         /** See {@link FinanceQuery#allowance}. Since V0_7. */
-        ALLOWANCE;
+        ALLOWANCE,
+        /** The {@link SellerSettings}. This and the next two are since V0_7. */
+        SETTINGS,
+        REPAYMENT,
+        WRITE_OFF;
 
         static final List<Subject> ALL = List.of(values());
 

@@ -7,7 +7,6 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.money.finance.Progress.Fate;
 import pay.tessaly.money.finance.Sweep.Divided;
-import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Draw;
 import pay.tessaly.money.journal.GatewayChoice;
 import pay.tessaly.money.journal.Journal;
@@ -21,7 +20,7 @@ import pay.tessaly.money.saga.Saga;
  * The payouts of one seller's balance in one run. Parts go one at a time, so that a restore finds each from the settlement row of
  * the one before. Each unit of the balance ends as paid, or in the seller's one {@link Unpaid} note.
  */
-record Parts(Sweeps sweeps, Sweep sweep, String seller, Journal journal, Payer payer, Holds holds) {
+record Parts(Sweeps sweeps, Sweep sweep, String seller, Journal journal, Payer payer, Holds holds, SellerRisk risk) {
     /** Nothing starts. It replaces the earlier plan, and what that had set aside. */
     private void plan(@Nullable Divided next) {
         Divided before = next == null ? sweep.divided.remove(seller) : sweep.divided.put(seller, next);
@@ -79,12 +78,16 @@ record Parts(Sweeps sweeps, Sweep sweep, String seller, Journal journal, Payer p
     }
 
     private @Nullable Fate barTo(String payoutId) {
-        return holds.stop(seller) ? Fate.HELD : payer.isUsed(Saga.key(seller, payoutId)) ? Fate.ID_TAKEN : null;
+        if (holds.stop(seller)) {
+            return Fate.HELD;
+        }
+        return risk.isBlocked(seller, risk.termsOf(seller))
+                ? Fate.IN_DEBT
+                : payer.isUsed(Saga.key(seller, payoutId)) ? Fate.ID_TAKEN : null;
     }
 
     private long payable() {
-        return journal.sellerTotals(seller, sweep.currency())
-                .balance(Account.PAYABLE)
+        return risk.withdrawable(seller, sweep.currency())
                 .max(BigInteger.ZERO)
                 .min(Sweeps.MAX_PAYOUT)
                 .longValueExact();

@@ -28,7 +28,9 @@ public final class Progress implements Encodable {
         /** A later run pays it with the rest of the balance. */
         LATER_RUN,
         /** The balance is above the largest amount. */
-        TOO_LARGE;
+        TOO_LARGE,
+        /** The seller's settings block payouts while they owe in any currency. Since V0_7. */
+        IN_DEBT;
 
         public static final List<Fate> ALL = List.of(values());
     }

@@ -1,6 +1,7 @@
 package pay.tessaly.money.finance;
 
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -36,7 +37,8 @@ public final class Schedules implements Encodable {
         return schedule != null ? schedule : stopped.find(id);
     }
 
-    Reply add(String id, Schedule.Plan plan, long nowMs, Effects effects) {
+    /** @param cronAtMs the first time of a plan that has a cron expression */
+    Reply add(String id, Schedule.Plan plan, long cronAtMs, long nowMs, Effects effects) {
         Schedule known = find(id);
         if (known != null) {
             return known.plan().equals(plan) ? Reply.of(known) : Verdict.ID_REUSED;
@@ -44,8 +46,9 @@ public final class Schedules implements Encodable {
         if (active.size() >= MAX_ACTIVE) {
             return Verdict.TOO_MANY_OPEN;
         }
-        Schedule schedule =
-                new Schedule(id, plan, plan.firstAtMs() == 0 ? nowMs : plan.firstAtMs(), false).after(nowMs);
+        Schedule schedule = plan.isCron()
+                ? new Schedule(id, plan, cronAtMs, false)
+                : new Schedule(id, plan, plan.firstAtMs() == 0 ? nowMs : plan.firstAtMs(), false).after(nowMs);
         active.put(id, schedule);
         effects.accepted(Act.of("schedule.added", id).worth(plan.terms().currency(), 0));
         return Reply.of(schedule);
@@ -61,7 +64,23 @@ public final class Schedules implements Encodable {
     }
 
     public boolean anyDue(long nowMs) {
-        return active.values().stream().anyMatch(schedule -> isDue(schedule, nowMs));
+        return active.values().stream().anyMatch(schedule -> !schedule.plan().isCron() && isDue(schedule, nowMs));
+    }
+
+    public List<Schedule> dueByCron(long nowMs) {
+        return active.values().stream()
+                .filter(schedule -> schedule.plan().isCron() && isDue(schedule, nowMs))
+                .toList();
+    }
+
+    /** A second copy finds the schedule past that time, and starts nothing. */
+    Reply startByCron(FinanceCommand.StartCronRun asked, long nowMs) {
+        Schedule schedule = active.get(asked.schedule());
+        if (schedule != null && isDue(schedule, asked.timeMs())) {
+            active.put(schedule.id(), new Schedule(schedule.id(), schedule.plan(), asked.nextAtMs(), false));
+            runs.start(schedule.runIdAt(asked.timeMs()), schedule.plan().terms(), schedule.id(), nowMs, Effects.NONE);
+        }
+        return Verdict.OK;
     }
 
     private boolean isDue(Schedule schedule, long nowMs) {
@@ -72,7 +91,7 @@ public final class Schedules implements Encodable {
 
     Reply startDue(long nowMs) {
         for (Map.Entry<String, Schedule> each : active.entrySet()) {
-            if (isDue(each.getValue(), nowMs)) {
+            if (!each.getValue().plan().isCron() && isDue(each.getValue(), nowMs)) {
                 Schedule next = each.getValue().after(nowMs);
                 each.setValue(next);
                 runs.start(next.lastRunId(), next.plan().terms(), next.id(), nowMs, Effects.NONE);

@@ -55,11 +55,19 @@ public final class Sweeps implements Encodable {
 
     private final Payer payer;
     private final Holds holds;
+    private final SellerRisk risk;
 
     /** The id of the last restored cluster that this shard has been in, or 0. */
     private long restoredAs;
 
-    Sweeps(ShardHistory history, Supplier<FeatureLevel> level, Journal journal, Payer payer, Holds holds) {
+    Sweeps(
+            ShardHistory history,
+            Supplier<FeatureLevel> level,
+            Journal journal,
+            Payer payer,
+            Holds holds,
+            SellerRisk risk) {
+        this.risk = risk;
 
         this.history = history;
         this.level = level;
@@ -101,7 +109,7 @@ public final class Sweeps implements Encodable {
     }
 
     private Parts parts(Sweep sweep, String seller) {
-        return new Parts(this, sweep, seller, journal, payer, holds);
+        return new Parts(this, sweep, seller, journal, payer, holds, risk);
     }
 
     Reply start(String run, Terms terms) {
@@ -201,18 +209,25 @@ public final class Sweeps implements Encodable {
             long amount = dueTo(next, terms);
             if (amount > 0) {
                 // A hold on all only makes a run wait.
-                step.count(holds.on(next.seller()).isEmpty() ? Fate.PENDING : Fate.HELD, amount);
+                step.count(
+                        holds.on(next.seller()).isEmpty() && !isBlocked(next.seller()) ? Fate.PENDING : Fate.HELD,
+                        amount);
             }
         }
         return step;
     }
 
     /** 0 if a run with these terms passes over the accounts. */
-    private static long dueTo(SellerAccounts accounts, Terms terms) {
+    private long dueTo(SellerAccounts accounts, Terms terms) {
         BigInteger payable = accounts.totals().balance(Account.PAYABLE);
-        return accounts.currency().equals(terms.currency())
-                        && payable.compareTo(BigInteger.valueOf(terms.minimum())) > 0
-                ? payable.min(MAX_PAYOUT).longValueExact()
+        BigInteger minimum = BigInteger.valueOf(terms.minimum());
+        if (!accounts.currency().equals(terms.currency()) || payable.compareTo(minimum) <= 0) {
+            return 0;
+        }
+        SellerTerms own = risk.termsOf(accounts.seller());
+        BigInteger due = payable.subtract(BigInteger.valueOf(own.keepIn(terms.currency())));
+        return own.group().equals(terms.group()) && due.compareTo(minimum) > 0
+                ? due.min(MAX_PAYOUT).longValueExact()
                 : 0;
     }
 
@@ -224,12 +239,16 @@ public final class Sweeps implements Encodable {
             return List.of();
         }
         long amount = dueTo(accounts, sweep.terms);
-        if (amount == 0 || holds.stop(accounts.seller())) {
+        if (amount == 0 || holds.stop(accounts.seller()) || isBlocked(accounts.seller())) {
             return List.of();
         }
         Holdings funds = elsewhere.freeing(partsOf(accounts.seller(), sweep.currency()));
         GatewayChoice choice = journal.gatewaysFor(accounts.seller(), sweep.currency(), amount, funds);
         return choice.shortfall(choice.fewestDraws());
+    }
+
+    private boolean isBlocked(String seller) {
+        return risk.isBlocked(seller, risk.termsOf(seller));
     }
 
     private void examine(
@@ -249,13 +268,19 @@ public final class Sweeps implements Encodable {
         if (holds.stop(seller)) {
             sweep.progress.count(Fate.HELD, amount);
             note(sweep, new Unpaid(seller, Fate.HELD, amount));
+        } else if (isBlocked(seller)) {
+            sweep.progress.count(Fate.IN_DEBT, amount);
+            note(sweep, new Unpaid(seller, Fate.IN_DEBT, amount));
         } else if (payer.isUsed(Saga.key(seller, id))) {
             sweep.progress.count(Fate.ID_TAKEN, amount);
             note(sweep, new Unpaid(seller, Fate.ID_TAKEN, amount));
         } else {
             dividing(seller, sweep.currency()).forEach(earlier -> earlier.drop(Fate.LATER_RUN));
             long rest = letsPartsWait()
-                    ? accounts.totals().balance(Account.PAYABLE).min(MAX_LISTED).longValueExact() - amount
+                    ? risk.withdrawable(seller, sweep.currency())
+                                    .min(MAX_LISTED)
+                                    .longValueExact()
+                            - amount
                     : 0;
             var planned = new Sweep.Divided(
                     id, draws(sweep, seller, amount, step.elsewhere()), rest, rest > 0 ? Fate.TOO_LARGE : Fate.PAID);

@@ -17,7 +17,7 @@ public enum Account {
     WRITE_OFFS("platform:write_offs"),
     /** What the gateway has charged for itself. */
     GATEWAY_FEES("platform:gateway_fees"),
-    /** What has moved between the gateway and the platform's own bank account. */
+    /** What has moved between the gateway and the platform's own bank account, and what sellers have repaid into that. */
     BANK("platform:bank"),
     /** What a seller has earned and can't be paid yet. */
     PENDING("pending", 2),
@@ -26,11 +26,15 @@ public enum Account {
     /** What the platform has earned by legs of its own. It is to them what {@link #PAYABLE} is to a seller's. */
     REVENUE("platform:revenue:", 1),
     /** What the platform has borne of refunds and chargebacks in its sellers' place. */
-    GOODWILL("platform:goodwill");
+    GOODWILL("platform:goodwill"),
+    /** What is held of a seller's proceeds against refunds and chargebacks. */
+    RESERVE("reserve", 3),
+    /** Sellers' debts that the platform has given up. */
+    BAD_DEBT("platform:bad_debt");
 
     public static final List<Account> ALL = List.of(values());
 
-    static final int PER_SELLER = 3;
+    static final int PER_SELLER = 4;
 
     private final String label;
     private final int placeInRow;

@@ -68,6 +68,10 @@ final class AccountCheck {
             fault(item, "doesn't follow the entries before it");
         }
         own.post(entry, item.position());
+        if (entry.kind().cause() == EntryKind.Cause.RESERVE
+                && own.totals().balance(Account.RESERVE).signum() < 0) {
+            fault(item, "takes more from a reserve than is in it");
+        }
         markerDue = own.isAtMarker() ? own : null;
     }
 

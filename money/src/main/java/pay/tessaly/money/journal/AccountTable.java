@@ -11,7 +11,7 @@ import pay.tessaly.base.Text;
 
 /**
  * Sellers' accounts in memory, as rows in a few large arrays. As objects they would cost a cache miss for each link, in
- * every posting, checkpoint and collection. A page's rows have room for the pending account only once one of them needs it.
+ * every posting, checkpoint and collection. A page's rows have room for the pending account, and then for the reserve, only once one of them needs it.
  */
 public final class AccountTable implements Encodable {
     /** With an id as long as a UUID, the pending account, and the arrays' spare room. */
@@ -71,15 +71,18 @@ public final class AccountTable implements Encodable {
         return view(row, name);
     }
 
-    /** Gives a row that has room for the pending account. Earlier views of its page may be out of date. */
-    private SellerAccounts widen(SellerAccounts accounts) {
+    /** Gives a row that is at least so wide. Earlier views of its page may be out of date. */
+    private SellerAccounts widen(SellerAccounts accounts, int width) {
+        if (accounts.width() >= width) {
+            return accounts;
+        }
         int row = names.rowOf(accounts.name());
         long[] page = pages.get(row / ROWS_PER_PAGE);
         int words = wordsPerRow(page);
-        if (words < SellerAccounts.WORDS) {
-            long[] wider = new long[ROWS_PER_PAGE * SellerAccounts.WORDS];
+        if (words < width) {
+            long[] wider = new long[ROWS_PER_PAGE * width];
             for (int each = 0; each < ROWS_PER_PAGE; each++) {
-                System.arraycopy(page, each * words, wider, each * SellerAccounts.WORDS, words);
+                SellerAccounts.copyRow(page, each * words, words, wider, each * width, width);
             }
             pages.set(row / ROWS_PER_PAGE, wider);
         }
@@ -88,8 +91,11 @@ public final class AccountTable implements Encodable {
 
     /** The same accounts, with room for all that the entry posts to them. */
     SellerAccounts withRoomFor(Entry entry, SellerAccounts accounts) {
+        if (entry.kind().cause() == EntryKind.Cause.RESERVE) {
+            return widen(accounts, SellerAccounts.WORDS);
+        }
         boolean needsRoom = entry.kind().cause() == EntryKind.Cause.PENDING_FUNDS || entry.deferral() != null;
-        return needsRoom && !accounts.hasRoomForPending() ? widen(accounts) : accounts;
+        return needsRoom ? widen(accounts, SellerAccounts.UNRESERVED_WORDS) : accounts;
     }
 
     static int wordsPerRow(long[] page) {
@@ -131,7 +137,7 @@ public final class AccountTable implements Encodable {
     void load(Decoder in) {
         for (int left = in.count(); left > 0; left--) {
             SellerAccounts accounts = open(AccountNames.of(in.text(), in.text()));
-            (SellerAccounts.hasPending(in.fork()) ? widen(accounts) : accounts).load(in);
+            widen(accounts, SellerAccounts.widthFor(in.fork())).load(in);
         }
     }
 }

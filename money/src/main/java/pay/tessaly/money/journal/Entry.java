@@ -453,7 +453,7 @@ public final class Entry implements Encodable {
 
     /** The level that a shard needs to read it. */
     public FeatureLevel since() {
-        if (placedAtMs != 0) {
+        if (placedAtMs != 0 || kind.cause() == EntryKind.Cause.RESERVE || kind.cause() == EntryKind.Cause.DEBT) {
             return FeatureLevel.V0_7;
         }
         if (disputed != 0) {

@@ -97,7 +97,16 @@ public enum EntryKind {
             Cause.ALLOCATION,
             new Move(PAYABLE, FEES, Part.FEE),
             new Move(PAYABLE, TAX, Part.TAX),
-            new Move(PAYABLE, Account.GOODWILL, Part.REST));
+            new Move(PAYABLE, Account.GOODWILL, Part.REST)),
+    /** Follows a sale, or the release of its pending funds. */
+    RESERVE_HELD(40, Cause.RESERVE, new Move(PAYABLE, Account.RESERVE, Part.WHOLE)),
+    RESERVE_RELEASED(41, Cause.RESERVE, new Move(Account.RESERVE, PAYABLE, Part.WHOLE)),
+    /** Follows a refund or a chargeback, and covers it. */
+    RESERVE_DRAWN(42, Cause.RESERVE, new Move(Account.RESERVE, PAYABLE, Part.WHOLE)),
+    /** Follows the undoing of one that had drawn on the reserve. */
+    RESERVE_RESTORED(43, Cause.RESERVE, new Move(PAYABLE, Account.RESERVE, Part.WHOLE)),
+    DEBT_REPAID(44, Cause.DEBT, new Move(Account.BANK, PAYABLE, Part.WHOLE)),
+    DEBT_WRITTEN_OFF(45, Cause.DEBT, new Move(Account.BAD_DEBT, PAYABLE, Part.WHOLE));
 
     public static final List<EntryKind> ALL = List.of(values());
 
@@ -126,7 +135,10 @@ public enum EntryKind {
         BREAK,
         PENDING_FUNDS,
         /** Finance's word on who bears a chargeback. */
-        ALLOCATION
+        ALLOCATION,
+        /** The transfer is the checkout that caused it, if one did. */
+        RESERVE,
+        DEBT
     }
 
     public record Move(Account debit, Account credit, Part part) {}

@@ -11,8 +11,12 @@ public final class SellerAccounts implements Encodable {
     private static final int LAST_POSITION = 1;
     private static final int COST_ON_DISK = 10;
     private static final int TOTALS = 2;
-    private static final int LAST_DEFERRED_SALE = TOTALS + Totals.SELLER_WORDS;
-    static final int WORDS = LAST_DEFERRED_SALE + 1;
+
+    /** A row that has room for the pending account ends with its {@link #lastDeferredSale}. */
+    static final int WORDS = TOTALS + Totals.SELLER_WORDS + 1;
+
+    /** Of a row with no room for the reserve. */
+    static final int UNRESERVED_WORDS = TOTALS + Totals.UNRESERVED_SELLER_WORDS + 1;
 
     /** In the binary form, from V0_5. The totals that follow never start with it. */
     private static final int DEFERRED_SALE_FOLLOWS = 127;
@@ -65,19 +69,30 @@ public final class SellerAccounts implements Encodable {
         return entries() == 0 ? 0 : position - lastPosition();
     }
 
-    boolean hasRoomForPending() {
-        return !isInMemory() || AccountTable.wordsPerRow(words) == WORDS;
+    int width() {
+        return isInMemory() ? AccountTable.wordsPerRow(words) : WORDS;
+    }
+
+    private boolean hasRoomForPending() {
+        return width() > PLAIN_WORDS;
+    }
+
+    /** Copies a row into a wider one that is empty. */
+    static void copyRow(long[] from, int fromStart, int fromWidth, long[] to, int toStart, int toWidth) {
+        boolean hasPending = fromWidth > PLAIN_WORDS;
+        System.arraycopy(from, fromStart, to, toStart, hasPending ? fromWidth - 1 : fromWidth);
+        to[toStart + toWidth - 1] = hasPending ? from[fromStart + fromWidth - 1] : 0;
     }
 
     /** The position of the newest {@link EntryRecord#deferredSale}, or 0. */
     public long lastDeferredSale() {
-        return hasRoomForPending() ? words[start + LAST_DEFERRED_SALE] : 0;
+        return hasRoomForPending() ? words[start + width() - 1] : 0;
     }
 
     /** Returns how far back the one before is, or 0. */
     long listDeferredSale(long position) {
         long last = lastDeferredSale();
-        words[start + LAST_DEFERRED_SALE] = position;
+        words[start + width() - 1] = position;
         return last == 0 ? 0 : position - last;
     }
 
@@ -114,7 +129,8 @@ public final class SellerAccounts implements Encodable {
     }
 
     public Totals totals() {
-        return new Totals(words, start + TOTALS, hasRoomForPending() ? Totals.SELLER_WORDS : Totals.PLAIN_SELLER_WORDS);
+        return new Totals(
+                words, start + TOTALS, hasRoomForPending() ? width() - TOTALS - 1 : Totals.PLAIN_SELLER_WORDS);
     }
 
     public long entries() {
@@ -138,11 +154,19 @@ public final class SellerAccounts implements Encodable {
         totals().write(out);
     }
 
-    /** Whether these {@link #writeNumbers numbers} have the pending account. */
-    static boolean hasPending(Decoder numbers) {
+    /** How wide a row these {@link #writeNumbers numbers} need. */
+    static int widthFor(Decoder numbers) {
         numbers.number();
         numbers.number();
-        return numbers.count() > Totals.PLAIN_SELLER_WORDS;
+        boolean hasDeferredSale = numbers.skipIf(DEFERRED_SALE_FOLLOWS);
+        if (hasDeferredSale) {
+            numbers.number();
+        }
+        int totals = numbers.count();
+        if (totals > Totals.UNRESERVED_SELLER_WORDS) {
+            return WORDS;
+        }
+        return hasDeferredSale || totals > Totals.PLAIN_SELLER_WORDS ? UNRESERVED_WORDS : PLAIN_WORDS;
     }
 
     /** Reads what follows the seller and the currency. */

@@ -14,8 +14,11 @@ public final class Totals implements Encodable {
     private static final int CREDITS = 2;
     static final int SELLER_WORDS = Account.PER_SELLER * WORDS_PER_ACCOUNT;
 
-    /** Those of a seller who has never had pending funds. */
-    static final int PLAIN_SELLER_WORDS = SELLER_WORDS - WORDS_PER_ACCOUNT;
+    /** Those of a seller who has never had a reserve. */
+    static final int UNRESERVED_SELLER_WORDS = SELLER_WORDS - WORDS_PER_ACCOUNT;
+
+    /** Those of one who has never had pending funds either. */
+    static final int PLAIN_SELLER_WORDS = UNRESERVED_SELLER_WORDS - WORDS_PER_ACCOUNT;
 
     /** Later accounts are written only once they are used, so that release 0.2 can read the totals until then. */
     private static final int FIRST_LEVEL_WORDS = Account.GATEWAY_FEES.ordinal() * WORDS_PER_ACCOUNT;

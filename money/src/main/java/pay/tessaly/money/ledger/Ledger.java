@@ -14,7 +14,9 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.finance.Payer;
+import pay.tessaly.money.finance.Reserves;
 import pay.tessaly.money.finance.Run;
+import pay.tessaly.money.finance.SellerTerms;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Draw;
 import pay.tessaly.money.journal.Entry;
@@ -90,7 +92,7 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
         journal = new Journal(history, accountsInMemory);
         payouts = new Sagas<>(history, Stored.PAYOUT, Payout::read);
         finance = new Finance(history, this::level, journal, this);
-        pending = new PendingFunds(history, journal);
+        pending = new PendingFunds(history, journal, reserves()::noteRelease);
         declines = new Declines(history, this::level, () -> reconciler.get().failures());
     }
 
@@ -118,14 +120,18 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
                 journal.closeBefore(Math.min(beforeMs, nowMs));
                 yield Verdict.OK;
             }
-            case LedgerCommand.Release(String checkout, String seller, long placedAtMs) ->
-                pending.release(new LegId(checkout, seller), placedAtMs, nowMs, effects);
+            case LedgerCommand.Release(String checkout, String seller, long placedAtMs) -> {
+                Reply funds = pending.release(new LegId(checkout, seller), placedAtMs, nowMs, effects);
+                reserves().holdReleased(nowMs);
+                yield funds;
+            }
             case LedgerCommand.IndexOldPayouts() -> {
                 oldPayouts().step();
                 yield Verdict.OK;
             }
             case LedgerCommand.ReleaseDue(int limit) -> {
                 pending.releaseDue(nowMs, limit);
+                reserves().holdReleased(nowMs);
                 yield Verdict.OK;
             }
         };
@@ -149,7 +155,11 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
         for (Entry entry : post.entries()) {
             number++;
             if (number == mark + 1) {
-                pending.post(journal.gatewayFunds().named(entry.placedAt(0)), entry.placedAtMs(), nowMs);
+                if (reserves().concern(entry)) {
+                    reserves().post(entry, nowMs, () -> post(entry, nowMs));
+                } else {
+                    post(entry, nowMs);
+                }
                 mark = number;
             }
         }
@@ -162,6 +172,14 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
                 out.list(released, Funds::write);
             }
         });
+    }
+
+    private void post(Entry entry, long nowMs) {
+        pending.post(journal.gatewayFunds().named(entry.placedAt(0)), entry.placedAtMs(), nowMs);
+    }
+
+    private Reserves reserves() {
+        return finance.risk().reserves();
     }
 
     private Reply payOut(LedgerCommand.PayOut asked, boolean mayFail, long nowMs, Effects effects) {
@@ -295,7 +313,12 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
                 && finance.sweeps().needsLaterParts(asked.seller(), asked.currency(), asked.amount())) {
             return null;
         }
-        return payout.start(journal, onHold, elsewhere, effects) ? payout : null;
+        SellerTerms terms = finance.risk().termsOf(asked.seller());
+        if (!onHold && finance.risk().isBlocked(asked.seller(), terms)) {
+            payout.failInDebt();
+            return payout;
+        }
+        return payout.start(journal, onHold, terms.keepIn(asked.currency()), elsewhere, effects) ? payout : null;
     }
 
     /** What a run has set aside for the same seller is this payout's to take. */

@@ -34,6 +34,7 @@ import pay.tessaly.money.saga.Step;
  * (asked) ─ covered: reserve ─► PENDING ─ succeeded ─► PAID ─ sent back by the bank ─► RETURNED
  *    │                             └───── declined: give back ─► DECLINED
  *    ├─ on hold ─► HELD
+ *    ├─ blocked by a debt ─► IN_DEBT
  *    └─ not covered ─► INSUFFICIENT_FUNDS
  * </pre>
  */
@@ -56,7 +57,9 @@ public final class Payout extends OneStepSaga {
         DECLINED,
         INSUFFICIENT_FUNDS,
         HELD,
-        RETURNED;
+        RETURNED,
+        /** Since V0_7. */
+        IN_DEBT;
 
         static final List<Phase> ALL = List.of(values());
     }
@@ -90,15 +93,17 @@ public final class Payout extends OneStepSaga {
     /**
      * The check and the reservation are one step on the shard that has the balance, so no two payouts share funds.
      *
+     * @param keep what it must leave in the balance
      * @param elsewhere {@link Holdings#NONE} if there is no gateway to choose
      * @return false, with nothing changed, if only several gateways together have the amount, or the shard's allowance lacks it
      */
-    public boolean start(Journal journal, boolean onHold, Holdings elsewhere, Effects effects) {
+    public boolean start(Journal journal, boolean onHold, long keep, Holdings elsewhere, Effects effects) {
         if (onHold) {
             phase = Phase.HELD;
             return true;
         }
-        if (journal.sellerTotals(seller, currency).balance(Account.PAYABLE).compareTo(BigInteger.valueOf(amount)) < 0) {
+        if (journal.sellerTotals(seller, currency).balance(Account.PAYABLE).compareTo(BigInteger.valueOf(amount + keep))
+                < 0) {
             phase = Phase.INSUFFICIENT_FUNDS;
             return true;
         }
@@ -113,6 +118,11 @@ public final class Payout extends OneStepSaga {
         reserve(journal);
         forEachOpenCall(effects::opened);
         return true;
+    }
+
+    /** In place of {@link #start}. */
+    public void failInDebt() {
+        phase = Phase.IN_DEBT;
     }
 
     public void reserve(Journal journal) {

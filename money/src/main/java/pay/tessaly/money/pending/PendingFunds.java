@@ -2,6 +2,7 @@ package pay.tessaly.money.pending;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -40,12 +41,15 @@ public final class PendingFunds implements Encodable {
     private final UntoldReleases untold;
     private final FundsRecords records;
     private final PlainLegs plain;
+    private final Consumer<Funds> onRelease;
     private long count;
 
     /** Null below V0_7, where no leg is plain either. */
     private @Nullable Cohorts cohorts;
 
-    public PendingFunds(ShardHistory history, Journal journal) {
+    /** @param onRelease is told just before the entry of each release */
+    public PendingFunds(ShardHistory history, Journal journal, Consumer<Funds> onRelease) {
+        this.onRelease = onRelease;
         this.history = history;
         this.journal = journal;
         deadlines = new DeadlineIndex(history);
@@ -220,6 +224,7 @@ public final class PendingFunds implements Encodable {
     }
 
     private Funds countReleased(Funds funds, Funds.State how, long nowMs) {
+        onRelease.accept(funds);
         count--;
         if (cohorts != null) {
             cohorts.remove(funds.createdAtMs());

@@ -62,6 +62,9 @@ public final class Stored {
 
     public static final int APPROVAL = 115;
     public static final int COUNTED_REQUEST = 116;
+    public static final int SELLER_SETTINGS = 117;
+    public static final int DEBT_SETTLEMENT = 118;
+    public static final int RESERVE_DRAWN = 119;
 
     private Stored() {}
 

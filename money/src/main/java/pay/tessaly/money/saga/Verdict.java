@@ -66,7 +66,11 @@ public enum Verdict implements Reply {
     /** Whoever asked can't approve. */
     OWN_REQUEST,
     /** An approval has gone the other way. */
-    ALREADY_DECIDED;
+    ALREADY_DECIDED,
+    /** A seller's settings aren't at the version that a change names. */
+    SETTINGS_CHANGED,
+    TOO_MANY_RESERVES,
+    EXCEEDS_DEBT;
 
     public static final List<Verdict> ALL = List.of(values());
 

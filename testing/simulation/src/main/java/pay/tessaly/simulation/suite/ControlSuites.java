@@ -6,12 +6,13 @@ import java.util.stream.Stream;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.fault.Faults;
 import pay.tessaly.simulation.finance.LimitedClerks;
+import pay.tessaly.simulation.finance.ReservedSellers;
 import pay.tessaly.simulation.split.Splitter;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.World;
 
-/** The limits on keys, among crashes, splits and take-overs. */
+/** The limits on keys and sellers, among crashes, splits and take-overs. */
 final class ControlSuites {
     private ControlSuites() {}
 
@@ -28,6 +29,18 @@ final class ControlSuites {
                 listed(
                         "take-over-approvals",
                         world -> TakeOverSuites.amid(world, (_, _) -> List.of(new LimitedClerks(world))),
+                        2),
+                listed(
+                        "seller-risk",
+                        world -> List.of(
+                                new ReservedSellers(world),
+                                new Faults(world),
+                                Splitter.atRandom(world),
+                                new ReplicasAgree(world)),
+                        10),
+                listed(
+                        "take-over-seller-risk",
+                        world -> TakeOverSuites.amid(world, (_, _) -> List.of(new ReservedSellers(world))),
                         2));
     }
 

@@ -34,10 +34,14 @@ class LostScheduleTest {
     private final Shop shop = new Shop();
 
     @ParameterizedTest
-    @ValueSource(booleans = {false, true})
-    void itsPendingPayoutsAreNotPaidAgain(boolean leaderCrashes) {
+    @CsvSource({"false, false", "true, false", "false, true"})
+    void itsPendingPayoutsAreNotPaidAgain(boolean leaderCrashes, boolean byCron) {
         shop.sell("first", "a");
-        schedule(60);
+        if (byCron) {
+            shop.call("PUT", SCHEDULE, "{\"currency\": \"USD\", \"cron\": \"* * * * *\"}");
+        } else {
+            schedule(60);
+        }
         shop.backUp();
         shop.sell("second", "b");
         shop.world.gateway().setWeather(SLOW_BANK);

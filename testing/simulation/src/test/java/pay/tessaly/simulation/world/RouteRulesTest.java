@@ -107,6 +107,7 @@ class RouteRulesTest {
                         "DELETE /v1/payout-holds/x",
                         "DELETE /v1/sellers/x/payout-holds/x",
                         "PUT /v1/sellers/x/destination",
+                        "PUT /v1/sellers/x/settings",
                         "PUT /v1/payout-runs/x",
                         "PUT /v1/payout-schedules/x")
                 .allMatch(call -> api.call(key, call).text("code").equals("exceeds_max_amount"));

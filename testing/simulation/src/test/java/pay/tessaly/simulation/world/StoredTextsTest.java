@@ -45,6 +45,8 @@ class StoredTextsTest {
         PUT /v1/checkouts/{checkout}/full-refunds/{id} {'platform':'<p>'}
         PUT /v1/sellers/{seller}/payouts/{id} {'currency':'USD','amount':1,'gateway':'<gateway-1>'}
         PUT /v1/sellers/{seller}/adjustments/{id} {'currency':'USD','amount':1,'debit':'platform:<fees>','credit':'seller:<c>:payable','reason':'<r>'}
+        PUT /v1/sellers/{seller}/repayments/{id} {'currency':'USD','amount':1,'reason':'<r>'}
+        PUT /v1/sellers/{seller}/write-offs/{id} {'currency':'USD','amount':1,'reason':'<r>'}
         PUT /v1/sellers/{seller}/payout-holds/{id} {'reason':'<r>'}
         PUT /v1/payout-holds/{id} {'reason':'<r>'}
         PUT /v1/payout-runs/{id} {'currency':'USD','gateway':'<gateway-1>'}
