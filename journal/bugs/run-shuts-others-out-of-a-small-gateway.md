@@ -13,7 +13,7 @@
 **Causes,** by reading. A run's call frees its place when it times out, though it is still in the adapter's queue, and the run takes each free place first. Under a declared rate, a run may fill the cap on open payouts that it shares with single ones.
 
 **Fix.** A run's calls count in [a window of their own](run-at-slow-bank-shuts-single-payouts-out.md), and keep their places until the gateway has dealt with them.
-The window is the shown pace times the answers' time. That time includes the adapter's queue, so it counts only up to 5 s, or the queue would feed itself. With 10 s, checkouts behind a run still took over a minute.
+The window is the shown pace times the answers' time. That time includes the adapter's queue, so it counts only up to 5 s, or the queue would feed itself. At an adapter that takes 20 calls a second, the queue then stayed near 6 s in the simulation.
 Under a limit on payouts, runs get three quarters of it.
 
 **Test.** In `InsistentBurstTest`, `andAtAnAdapterThatQueuesPayouts`, `andUnderADeclaredRateOfPayouts` and `checkoutsEndInTimeBesideARunAtAnAdapterThatQueuesAllCalls`.

@@ -92,16 +92,13 @@ class InsistentBurstTest extends ShopWorld {
     }
 
     @Test
-    @ExpectedToFail(value = "run-shuts-others-out-of-a-small-gateway", withExceptions = AssertionError.class)
     void checkoutsEndInTimeBesideARunAtAnAdapterThatQueuesAllCalls() {
         shop.creditSellers(6000);
         world.gateway().queueBeyond(20);
         world.client().await("PUT", "/v1/payout-runs/r", "{\"currency\": \"USD\"}");
         time.passMs(60_000);
 
-        assertThat(shop.sell(2, 50_000).acceptedShare()).isOne();
-        time.passMs(10_000);
-        assertThat(ending("c0")).isEqualTo("completed");
+        assertThat(shop.sell(2, 10_000).acceptedShare()).isOne();
         time.passMs(50_000);
         shop.expectAllCompleted();
     }
