@@ -312,11 +312,14 @@ public final class GatewayScheduler {
         }
     }
 
-    /** An empty search doesn't show that its copy has left the adapter's queue. After a minute it counts as stuck, unless the gateway is out. */
+    /**
+     * An empty search doesn't show that its copy has left the adapter's queue, but after a minute it counts as stuck. A gateway that
+     * answers nothing at all has no queue that moves, and the call then counts towards the backlog of an outage.
+     */
     private void observeForRun(InFlightCall inFlightCall, GatewayResult gatewayResult) {
-        boolean isStuck = !gatewayResult.isSilence()
-                && !(gatewayResult instanceof GatewayResult.Throttled)
-                && !mayBeQueuedThere(inFlightCall);
+        boolean isStuck = gatewayResult.isSilence()
+                ? health.isSilent(loop.nowMs())
+                : !(gatewayResult instanceof GatewayResult.Throttled) && !mayBeQueuedThere(inFlightCall);
         if (gatewayResult.isOperation() || (inFlightCall.isSending() && gatewayResult.isAnswer()) || isStuck) {
             leaveRunsWindow(inFlightCall, gatewayResult.isOperation());
         }
@@ -438,7 +441,7 @@ public final class GatewayScheduler {
     }
 
     private void move(InFlightCall inFlightCall, State to) {
-        if (!inFlightCall.isOver() && (to == State.WAITING || !inFlightCall.isOfRun())) {
+        if (!inFlightCall.isOver() && !inFlightCall.hasRunsPlace) {
             counts.add(inFlightCall.state, serviceOf(inFlightCall), -1);
             counts.add(to, serviceOf(inFlightCall), 1);
             inFlightCall.state = to;
