@@ -11,7 +11,7 @@ by the million and for weeks, for a time or for delivery.
 | On the checkout shard, which posts the moves through the outbox | A batch can end between a sale and its move, and a payout can slip in. A final checkout would stay open, and a split would have to carry its deadlines |
 | New kinds of sale and refund that post straight to `pending` | Six more kinds, and every reader of `sale` would miss some sales. It would save one entry a leg |
 | One pool for each seller | A refund of an old order would draw on a new one's funds, and a release would no longer know its amount |
-| **On the ledger shard, for each leg** | A deferred leg costs two more entries, and five keys in the index. [It now has two](short-records.md) |
+| **On the ledger shard, for each leg** | A deferred leg costs two more entries, and five keys in the index. [It then had two](short-records.md), and [now usually none](plain-legs.md) |
 
 The sale carries its terms through the outbox. The ledger shard then has one rule, as [clawbacks](clawbacks.md) do: until the release, a leg has
 pending what its entries have earned, if that is above zero. Declined refunds, won disputes and late failures need no code of their own, and
