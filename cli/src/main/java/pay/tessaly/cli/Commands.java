@@ -40,6 +40,7 @@ import pay.tessaly.cli.payments.WebhooksCommand;
 import pay.tessaly.cli.rehearsal.RehearsingNodeCommand;
 import pay.tessaly.cli.rehearsal.TrainCommand;
 import pay.tessaly.cli.sandbox.SandboxCommands;
+import pay.tessaly.cli.stripe.CheckStripeCommand;
 import pay.tessaly.gatewaysimulator.GatewayCommand;
 import pay.tessaly.load.LoadCommand;
 import picocli.CommandLine;
@@ -86,6 +87,7 @@ final class Commands {
                     GatewaysCommand.class,
                     RotateWebhookSecretCommand.class,
                     CheckGatewayCommand.class,
+                    CheckStripeCommand.class,
                     StuckCommands.class,
                     IntakeCommand.Pause.class,
                     IntakeCommand.Resume.class,

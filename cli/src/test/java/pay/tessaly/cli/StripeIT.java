@@ -3,6 +3,8 @@ package pay.tessaly.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.List;
@@ -12,9 +14,16 @@ import org.junit.jupiter.api.io.TempDir;
 import pay.tessaly.cli.local.AdminClient;
 import pay.tessaly.cli.local.Ports;
 import pay.tessaly.cli.local.UpState;
+import pay.tessaly.gatewaysimulator.GatewayControl;
+import pay.tessaly.gatewaysimulator.GatewayServer;
+import pay.tessaly.gatewaysimulator.model.Schedule;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.gatewaysimulator.stripe.FakeStripe;
 
 /** Every address here is of this machine, and every key is the fake's. */
 class StripeIT {
+    private static final String FAKE_KEY = "sk_test_fake";
+
     @TempDir
     Path folder;
 
@@ -56,6 +65,38 @@ class StripeIT {
                 "node --name=n --data=n --http=127.0.0.1:0 --listen=127.0.0.1:0 --join=127.0.0.1:0 --gateway=http://127.0.0.1:0"
                         .split(" ");
         assertThat(Tpay.start(folder, environment, node).expectExit(1)).contains("STRIPE_SECRET_KEY is a live key");
+    }
+
+    @Test
+    void theCheckPassesAtTheFakeAndFailsWhereASellerIsntPaid() throws Exception {
+        var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
+        Schedule weather = Schedule.steady(Weather.parse("{\"latency_ms\": {\"p50\": 20, \"p99\": 40}}"));
+        try (var fake = new GatewayServer(anyPort, 1, FAKE_KEY, "whsec_AAAA", weather, new FakeStripe("whsec_AAAA"));
+                var control = new GatewayControl(URI.create("http://127.0.0.1:" + fake.port()), FAKE_KEY)) {
+            assertThat(check(FAKE_KEY, fake, "acct_ann").expectExit(0))
+                    .contains("ok        a seller is paid once", "PASS")
+                    .doesNotContain("FAILED");
+            assertThat(folder.resolve("stripe-transcript.jsonl"))
+                    .content()
+                    .contains("racing twin")
+                    .doesNotContain(FAKE_KEY, "_secret_", "/challenges/");
+
+            assertThat(check(FAKE_KEY, fake, "acct_missing").expectExit(1))
+                    .contains("FAILED    a seller is paid once", "FAILED    Stripe has each payment once");
+
+            long calls = control.stats().calls();
+            assertThat(check("sk_live_none", fake, "acct_ann").expectExit(2)).contains("is a live key");
+            assertThat(control.stats().calls()).isEqualTo(calls);
+        }
+    }
+
+    private Tpay check(String key, GatewayServer fake, String destination) throws IOException {
+        return Tpay.start(
+                folder,
+                Map.of("STRIPE_SECRET_KEY", key),
+                "check-stripe",
+                "--url=http://127.0.0.1:" + fake.port(),
+                "--destination=" + destination);
     }
 
     private String run(String command) throws IOException, InterruptedException {

@@ -7,6 +7,7 @@ import org.jspecify.annotations.Nullable;
 public record StripeSettings(String key, String webhookSecret) {
     public static final String KEY_VARIABLE = "STRIPE_SECRET_KEY";
     public static final String WEBHOOK_VARIABLE = "STRIPE_WEBHOOK_SECRET";
+    public static final String API_VERSION = Api.VERSION;
     public static final String URL = "https://api.stripe.com";
 
     /**

@@ -121,8 +121,20 @@ public final class LocalCluster implements Closeable {
     }
 
     public Survival start(@Nullable Archiving archiving) throws InterruptedException {
-        processes().forEach(Child::start);
-        Founding founding = new Founding(START_TIMEOUT, this::requireNoCrash, System.out::println);
+        gateway.start();
+        Survival survival = startNodes(archiving);
+        founding().awaitGateway(new AdminClient(gatewayUrl(), spec.secrets().gatewayKey()));
+        return survival;
+    }
+
+    private Founding founding() {
+        return new Founding(START_TIMEOUT, this::requireNoCrash, System.out::println);
+    }
+
+    /** For a caller that serves the gateway's port itself. */
+    public Survival startNodes(@Nullable Archiving archiving) throws InterruptedException {
+        nodes.forEach(node -> node.process().start());
+        Founding founding = founding();
         Survival survival = founding.initLocal(admin(nodes.getFirst()), spec.shape(), archiving != null)
                 .survival();
         if (archiving != null) {
@@ -137,7 +149,6 @@ public final class LocalCluster implements Closeable {
         for (LocalNode node : nodes) {
             founding.awaitReady(admin(node));
         }
-        founding.awaitGateway(new AdminClient(gatewayUrl(), spec.secrets().gatewayKey()));
         return survival;
     }
 

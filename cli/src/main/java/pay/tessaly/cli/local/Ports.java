@@ -76,7 +76,7 @@ public record Ports(int first, int nodes) {
                 .toList();
     }
 
-    int gateway() {
+    public int gateway() {
         return first;
     }
 
