@@ -8,7 +8,7 @@ import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.part.PartTag;
 
 /** The commands and queries of the {@link TransactionLog}. */
-sealed interface LogMessage extends Encodable {
+public sealed interface LogMessage extends Encodable {
     /**
      * Names the account, and from when its transactions are the cluster's. It gives the account that the log then has.
      *

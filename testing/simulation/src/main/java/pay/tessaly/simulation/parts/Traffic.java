@@ -2,6 +2,8 @@ package pay.tessaly.simulation.parts;
 
 import java.util.List;
 import java.util.regex.Pattern;
+import pay.tessaly.engine.connector.LogMessage;
+import pay.tessaly.engine.connector.Transaction;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
@@ -62,7 +64,10 @@ final class Traffic {
             case 5, 6 ->
                 send("PUT", "/v1/sellers/" + seller + "/payouts/p" + asked, "{\"currency\": \"USD\", \"amount\": 50}");
             case 7 -> send("PUT", "/v1/payout-runs/run" + asked, "{\"currency\": \"USD\"}");
-            case 8 -> endHoldWatch(recent.substring(recent.lastIndexOf('/') + 1));
+            case 8 -> {
+                endHoldWatch(recent.substring(recent.lastIndexOf('/') + 1));
+                logTransaction();
+            }
             case 9 -> send("POST", recent + "/legs/" + seller + "/release", "");
             case 10 -> payAsClerk(seller);
             default -> checkOut(seller);
@@ -84,6 +89,14 @@ final class Traffic {
     /** A leader would do so only after minutes. */
     private void endHoldWatch(String id) {
         witness.propose(PartTag.LATER_SEARCHES, LaterSearches.searched(id, List.of(), false));
+    }
+
+    /** Only a cluster with a connector would. */
+    private void logTransaction() {
+        var fee =
+                new Transaction("t" + asked, asked, List.of(new Transaction.Row("f" + asked, "fee", "", "", "USD", 1)));
+        witness.propose(PartTag.TRANSACTIONS, new LogMessage.Begin("account", 0, false));
+        witness.propose(PartTag.TRANSACTIONS, new LogMessage.Append("account", 0, 0, asked, List.of(fee)));
     }
 
     private void checkOut(String seller) {

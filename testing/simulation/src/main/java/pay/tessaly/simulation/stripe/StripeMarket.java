@@ -26,6 +26,8 @@ import tools.jackson.databind.JsonNode;
 public final class StripeMarket implements Scenario {
     private static final long LATEST_COMPLETION_MS = 50_000;
     private static final long LATEST_ROW_MS = 80_000;
+    private static final Weather ERRORS = Weather.parse("""
+            {"latency_ms": {"p50": 20, "p99": 100}, "error_500_before": 0.15, "error_500_after": 0.05, "drop_response": 0.05, "async": 0.2}""");
     private static final List<String> CARDS = List.of(
             "pm_card_visa",
             "pm_card_visa",
@@ -64,6 +66,9 @@ public final class StripeMarket implements Scenario {
                         "/sim/breaches",
                         "{\"error_completes_ms\": %d}".formatted(time.between(1, LATEST_COMPLETION_MS)));
         time.repeat(time.between(100, 500), world::isFaulty, this::act);
+        if (time.chance(0.7)) {
+            time.repeat(2000, world::isFaulty, () -> world.gateway().setWeather(ERRORS));
+        }
     }
 
     private void act() {
@@ -191,6 +196,8 @@ public final class StripeMarket implements Scenario {
 
     private String statusOf(Asked asked) {
         Reply reply = world.client().await("GET", asked.path, "");
+        Violation.unless(
+                !reply.text("decline_code").equals("invalid_request"), "Stripe found fault with a request: %s", reply);
         return reply.isSuccess() ? reply.text("status") : "never saved";
     }
 
