@@ -8,7 +8,7 @@ code of its day. [The manual](../docs/README.md) describes the present, and [Arc
 | Subject | Entries |
 | --- | --- |
 | A checkout | [Saga, outbox and ledger](saga-outbox-ledger.md), [three commits](overlapped-commits.md), [parked holds](parked-holds.md), [per-leg capture](per-leg-capture.md), [3-D Secure](three-d-secure.md), [search](search.md), [the forms of its records](record-forms.md), [funded legs](funded-legs.md) |
-| The gateway | [Unknown outcomes](unknown-outcomes.md), [broken bounds](gateway-bounds.md), [proofs after a crash](proofs-after-a-crash.md), [its capacity](gateway-capacity.md), [its budget](gateway-budget.md), [its identity](gateway-identity.md), [adapters](adapters.md), [the states of a call](call-states.md), [closing a key](closed-keys.md), [a payout's gateway](payout-gateway.md), [failing over](gateway-failover.md), [inherited calls](inherited-calls.md), [no new key for a payout](no-new-keys.md), [a stated account](stated-account.md) |
+| The gateway | [Unknown outcomes](unknown-outcomes.md), [broken bounds](gateway-bounds.md), [proofs after a crash](proofs-after-a-crash.md), [its capacity](gateway-capacity.md), [its budget](gateway-budget.md), [its identity](gateway-identity.md), [adapters](adapters.md), [the states of a call](call-states.md), [closing a key](closed-keys.md), [a payout's gateway](payout-gateway.md), [failing over](gateway-failover.md), [inherited calls](inherited-calls.md), [no new key for a payout](no-new-keys.md), [a stated account](stated-account.md), [late answers](late-answers.md), [allowances](allowances.md), [fair lanes](fair-lanes.md) |
 | The ledger | [Pro rata](pro-rata.md), [pending funds](pending-funds.md), [payout runs](payout-runs.md), [closed periods](closed-periods.md), [the hash chain](hash-chain.md), [a seller's entries](seller-index.md), [exports](journal-export.md), [accounts on disk](accounts-on-disk.md), [the sums of a period](quarter-hours.md), [the audit log](audit-log.md), [records that can be repeated](repeatable-audit.md) |
 | Afterwards | [Reconciliation](reconciliation.md), [the feed after a failover](feed-reader.md), [its bounds](bounded-reconciliation.md), [the feed's parser](feed-parser.md), [a release's event](release-events.md), [a hold's event](hold-events.md), [chargebacks](clawbacks.md), [webhooks](webhook-delivery.md) |
 

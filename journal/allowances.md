@@ -30,6 +30,8 @@ money between shards for nothing, and later payouts went to gateways where their
 **What stays.** `PayoutQueue`, `FundsDesk`, `FundsTicket` and `RunFunds` serve a cluster that is being upgraded, while it is below level 7. They
 can go once the floor is 7. A single payout still needs every ledger shard to answer.
 
-**Measured.** On three real nodes 100 ms apart, on busy cores, a run paid 3,000 sellers from two gateways in 4.8 s, which is 625 a second (one run).
+**Measured.** Three real nodes 100 ms apart shared 6 cores of an AMD EPYC, and a run paid 3,000 sellers from two gateways that both had plenty. In three runs each, in turn,
+0.6.0 made 53, 52 and 51 payouts a second. With allowances (43fedfcf) the run took 5.4, 5.0 and 5.2 s, which is 555 to 600 a second, its slow start included.
+A run that must borrow often wasn't timed.
 
 **Test.** `AllowanceTest`, `RunPaceTest`, `GatewayFundsTest`, and the suite `contested-funds` with its planted bugs in `payouts.sh`.

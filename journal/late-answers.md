@@ -1,7 +1,7 @@
 # Listening after a timeout
 
 **Problem.** A gateway that only got slower cost far more than its own time. With answers of 3 s at the median and 10 s at p99, 0.6.0
-added 4.6 s at p99. A request was cancelled at its timeout, which followed the mean and so fell near the 99th percentile. The
+added 5 s at p99. A request was cancelled at its timeout, which followed the mean and so fell near the 99th percentile. The
 repeat then took as long again. A checkout makes about five calls, so one in twenty paid that.
 
 | Option | Verdict |
@@ -21,12 +21,13 @@ The timer reads the timeout when it fires, so calls that left just before the ga
 A request can't be cancelled once it has left, so at the start of a silence one timeout's worth of requests stay open for 15 s in place of 5.
 Over HTTP/1.1 each of those is a connection, within the process's budget of files.
 
-**Measured.** `sale.json` at 1,000 a second on 8 cores, whose gateway slows to 3 s and 10 s at its 20th second. Each release ran once, side by side on a busy machine.
+**Measured.** `sale.json` at 1,000 a second, whose gateway slows at its 20th second and stays slow for 25 s. Release 0.6.0 (4b39e8c9) and 43fedfcf ran in turn,
+three times each, with `bench --cold` on 8 cores of an AMD EPYC. The window starts with the slowdown, and the calls are those of the whole run.
 
-| From the slowdown on | 0.6.0 | Now |
-| --- | --- | --- |
-| Added p99, ms | 4,567 | 59 |
-| Calls for each operation, in the whole run | 1.017 | 1.003 |
+| Median and p99 of the answers | 0.6.0: added p99, ms | Now | 0.6.0: calls for each operation | Now |
+| --- | --- | --- | --- | --- |
+| 1.5 s and 5 s | 1,620; 1,542; 1,507 | 25; 37; 29 | 1.007 | 1.002 |
+| 3 s and 10 s | 5,014; 5,186; 4,829 | 27; 30; 33 | 1.019 | 1.003 |
 
 **A side effect.** The new timing made one run of `BrownoutReplayTest` fail. In 20 runs a lost payout was repeated after 82 s on average before the
 change, and after 80 s with it, so the test had passed by luck. The payout waits for the feed's end, which takes several requests in a row, and

@@ -14,6 +14,6 @@
 
 **Fix.** A run's calls count in [a window of their own](run-at-slow-bank-shuts-single-payouts-out.md), and keep their places until the gateway has dealt with them.
 The window is the shown pace times the answers' time. That time includes the adapter's queue, so it counts only up to 5 s, or the queue would feed itself. At an adapter that takes 20 calls a second, the queue then stayed near 6 s in the simulation.
-Under a limit on payouts, runs get three quarters of it.
+While the gateway answers nothing at all, a call that times out counts towards an outage's backlog instead. Under a limit on payouts, runs get three quarters of it.
 
 **Test.** In `InsistentBurstTest`, `andAtAnAdapterThatQueuesPayouts`, `andUnderADeclaredRateOfPayouts` and `checkoutsEndInTimeBesideARunAtAnAdapterThatQueuesAllCalls`.
