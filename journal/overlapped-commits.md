@@ -28,6 +28,11 @@ The window of 3 had been enough for a shard that committed once a round trip. It
 shards, since on a large cluster the number of batches is what costs. The number of commands is unchanged. The leader does one
 more look-up of the checkout and keeps one small record for it; that cost wasn't measured.
 
+**Where it stands in 0.7.** `far-apart.json` at 500 still misses its 200 ms. In three runs cut to 60 s, in turn, 0.6.0 added 219, 243 and 234 ms at p99, and
+43fedfcf 211, 231 and 231. With the fourth commit back, the floor is six round trips, or 180 ms. The hop report shows no one place to mend: each commit
+takes 34 ms and is waited for 1.3, and the outbox takes 3. One round trip could go if the client's node learned of the last commit from its own replica,
+since with three replicas a follower that has the entry and the leader's word that it is durable is part of a majority. That wasn't built.
+
 ## Early captures
 
 The rules are beside the code, in `EarlyCaptures`. Choices:
