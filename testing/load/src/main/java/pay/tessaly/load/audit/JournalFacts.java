@@ -75,6 +75,10 @@ final class JournalFacts {
         if (plan.ids().isMarketOrder(entry.checkout())) {
             return new Visibility(unclaimed(entry).possibleUs(), gateway.market.add(entry));
         }
+        // Their stories have checked their balances.
+        if (plan.ids().isRiskySeller(entry.seller())) {
+            return unclaimed(entry);
+        }
         String transferId = transferId(entry);
         int number = transferId.isEmpty()
                 ? plan.ids().number(entry.checkout(), plan.checkouts())

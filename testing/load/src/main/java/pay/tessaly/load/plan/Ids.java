@@ -16,6 +16,7 @@ public final class Ids {
     public static final int MALFORMED = -3;
 
     private static final String MARKET = "m-";
+    private static final String RISKY = "risky-";
     private static final int RADIX = 32;
     private static final int SCRAMBLED_LENGTH = 13;
     private static final int RUN_LENGTH = 7;
@@ -98,6 +99,14 @@ public final class Ids {
 
     String ofMarketOrder(int number) {
         return MARKET + of(number);
+    }
+
+    public String riskySeller(int number) {
+        return RISKY + of(number);
+    }
+
+    public boolean isRiskySeller(String seller) {
+        return seller.startsWith(RISKY) && isOfRun(seller.substring(RISKY.length()));
     }
 
     /** Whether it is the id of a marketplace order of any part of this run. */

@@ -124,6 +124,18 @@ final class Client {
                 }));
     }
 
+    /** One attempt, with this key in place of the run's. */
+    void sendAs(@Nullable String key, String method, String target, byte[] body, Consumer<Response> then) {
+        unfinished++;
+        connections.sendAs(key, nodeFor(target), method, target, body, response -> finish(() -> then.accept(response)));
+    }
+
+    void administer(String method, String target, byte[] body, Consumer<Response> then) {
+        unfinished++;
+        connections.administer(
+                nodeFor(target), method, target, body, "0", response -> finish(() -> then.accept(response)));
+    }
+
     /** Sends a write until it has a definite answer, and once more if that is a refusal. */
     void write(Write write) {
         attempt(write, Nodes.NONE, true);

@@ -63,6 +63,11 @@ final class Connections {
         send(node, new Request(method, target, headers(target, TRACE_HEADER, traceParent), body), SILENCE_MS, then);
     }
 
+    void sendAs(@Nullable String key, int node, String method, String target, byte[] body, Consumer<Response> then) {
+        Headers headers = key == null ? nodes.headers(target) : Nodes.headersWith(key, "");
+        send(node, new Request(method, target, headers, body), SILENCE_MS, then);
+    }
+
     /** The usual headers, and this one if it has a value. */
     private Headers headers(String target, String extraName, @Nullable String extraValue) {
         if (extraValue == null) {

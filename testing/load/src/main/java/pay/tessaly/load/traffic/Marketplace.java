@@ -12,16 +12,19 @@ final class Marketplace {
     private final Stage stage;
     private final Client client;
     private final Connections gateways;
+    private final RiskySellers riskySellers;
     private final ArrayDeque<Fulfilment> orders = new ArrayDeque<>();
 
     Marketplace(Stage stage, Client client, Connections gateways) {
         this.stage = stage;
         this.client = client;
         this.gateways = gateways;
+        riskySellers = new RiskySellers(stage, client);
     }
 
     /** Places the order that goes with this checkout, if it has one. */
     void keepPace(int arrival) {
+        riskySellers.keepPace(arrival);
         MarketOrder order = stage.plan().marketOrder(arrival);
         if (order != null) {
             orders.add(new Fulfilment(
@@ -41,6 +44,7 @@ final class Marketplace {
     CompletableFuture<Void> sweep() {
         CompletableFuture<Void> done = new CompletableFuture<>();
         int givenUp = client.givenUp();
+        riskySellers.revokeKey();
         client.later(0, () -> readOn(givenUp, done));
         return done;
     }

@@ -49,7 +49,7 @@ public final class Nodes {
         return urls.get(node);
     }
 
-    private static Headers headersWith(String key, String era) {
+    static Headers headersWith(String key, String era) {
         return era.isEmpty()
                 ? Headers.of("authorization", "Bearer " + key, "content-type", "application/json")
                 : Headers.of("authorization", "Bearer " + key, "content-type", "application/json", "tpay-era", era);

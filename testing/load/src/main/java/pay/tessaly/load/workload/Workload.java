@@ -91,6 +91,7 @@ public record Workload(
      * @param shipping the share of orders with a platform leg
      * @param goodwill the share of refunds of which the platform bears half
      * @param retried the share of orders whose first card is declined, and whose shopper then tries another from two tabs
+     * @param riskySellers how many sellers of each part get a reserve, an approved fine and a debt
      */
     public record Marketplace(
             double ordersPerCheckout,
@@ -105,7 +106,8 @@ public record Workload(
             double funded,
             double shipping,
             double goodwill,
-            double retried) {}
+            double retried,
+            int riskySellers) {}
 
     /** Reads a file, or throws {@link InvalidWorkloadException} naming the file and the field. */
     public static Workload read(Path file) {

@@ -184,7 +184,8 @@ final class WorkloadParser {
                 mix.share("funded"),
                 mix.share("shipping"),
                 mix.share("goodwill"),
-                mix.share("retried"));
+                mix.share("retried"),
+                (int) mix.optional("risky_sellers", 0, 100).orElse(0));
     }
 
     private static Workload.ManualCapture manualCapture(Fields manual) {
