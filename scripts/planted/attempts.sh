@@ -6,4 +6,3 @@ plant second-tab-accepted attempts checkout/PaymentAttempts 'Verdict.OK : Verdic
 plant attempts-share-a-key attempts checkout/PaymentAttempts 'number == 1 ? "" : Integer.toString(number)' '""'
 plant wait-never-ends attempts leader/CheckoutExpiry 'if (!mustWait.test(idle.key())) {' 'if (false) {'
 plant lost-attempt-ignored restored-attempts recovery/LostAttempts 'next.isEmpty()' true
-plant restored-wait-goes-on restored-attempts checkout/Restoration 'PaymentAttempts.endWait(checkout, context);' ''

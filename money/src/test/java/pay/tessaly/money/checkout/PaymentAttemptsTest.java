@@ -1,5 +1,7 @@
 package pay.tessaly.money.checkout;
 
+import pay.tessaly.money.saga.Effects;
+
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -86,6 +88,17 @@ class PaymentAttemptsTest {
         shop.apply(new CheckoutCommand.Signal("c", CheckoutCommand.Action.EXPIRE));
         assertThat(shop.checkout("c").phase()).isEqualTo(Checkout.Phase.COMPENSATED);
         assertThat(shop.checkout("c").reason()).isEqualTo(Checkout.Reason.AUTHORIZATION_DECLINED);
+    }
+
+    @Test
+    void aRestoreEndsTheWaitSinceItMayHaveLostACancel() {
+        submit(false);
+        decline();
+        shop.apply(new RestorationCommand.Begin(7));
+        shop.desk.nowMs++;
+        shop.orchestrator().restoration().reinstate("c", List.of(), List.of(), _ -> {}, shop.desk.nowMs, new Effects());
+        assertThat(shop.checkout("c").phase()).isEqualTo(Checkout.Phase.COMPENSATED);
+        assertThat(attempt(2, "b")).isEqualTo(Verdict.ATTEMPT_NOT_DUE);
     }
 
     @Test

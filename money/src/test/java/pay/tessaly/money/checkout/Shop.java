@@ -115,4 +115,8 @@ final class Shop {
                 .balance(account)
                 .longValueExact();
     }
+
+    Orchestrator orchestrator() {
+        return orchestrator;
+    }
 }

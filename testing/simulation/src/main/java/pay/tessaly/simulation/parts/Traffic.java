@@ -70,6 +70,8 @@ final class Traffic {
             }
             case 9 -> send("POST", recent + "/legs/" + seller + "/release", "");
             case 10 -> payAsClerk(seller);
+            case 11 ->
+                send("PUT", "/v1/sellers/" + seller + "/settings", "{\"reserve\": {\"bps\": 1000, \"hold_s\": 9}}");
             default -> checkOut(seller);
         }
     }
