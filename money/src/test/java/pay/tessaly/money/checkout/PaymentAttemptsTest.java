@@ -1,13 +1,12 @@
 package pay.tessaly.money.checkout;
 
-import pay.tessaly.money.saga.Effects;
-
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;

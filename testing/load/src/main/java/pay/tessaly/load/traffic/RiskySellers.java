@@ -1,7 +1,5 @@
 package pay.tessaly.load.traffic;
 
-import pay.tessaly.load.history.Promise;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayDeque;
@@ -10,6 +8,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.http.Response;
+import pay.tessaly.load.history.Promise;
 import tools.jackson.databind.JsonNode;
 
 /**
@@ -54,10 +53,12 @@ final class RiskySellers {
     /** A key whose answer is lost can't be read again, so each try has a new name. */
     private void makeKey(String prefix, int tries, long dueUs) {
         clerk = prefix + '-' + tries;
-        String body = "{'name':'%s','scope':'finance','daily_amount':{'USD':1000000},'approval_above':{'USD':100}}";
-        client.administer("POST", "/v1/keys", json(body.formatted(clerk)), response -> {
+        String body = "{'name':'%s','scope':'finance','daily_amount':{'USD':1000000},'approval_above':{'USD':100}}"
+                .formatted(clerk);
+        client.administer("POST", "/v1/keys", json(body), response -> {
             if (response.status() / 100 == 2) {
-                clerksKey = Json.MAPPER.readTree(response.body()).required("key").asString();
+                clerksKey =
+                        Json.MAPPER.readTree(response.body()).required("key").asString();
                 awaitingKey.forEach(Runnable::run);
                 awaitingKey.clear();
             } else {
@@ -76,14 +77,16 @@ final class RiskySellers {
         String own = "/v1/sellers/" + seller;
         String order = "/v1/checkouts/" + seller;
         String sale =
-                "{'shopper':'u','currency':'USD','legs':[{'seller':'%s','amount':1000,'funding':[{'source':'risk','amount':1000}]}]}";
+                "{'shopper':'u','currency':'USD','legs':[{'seller':'%s','amount':1000,'funding':[{'source':'risk','amount':1000}]}]}"
+                        .formatted(seller);
         String fine =
                 "{'currency':'USD','amount':900,'debit':'seller:%s:payable','credit':'platform:adjustments','reason':'a fine'}"
                         .formatted(seller);
         String debt = "{'currency':'USD','amount':%d,'reason':'as agreed'}";
         return List.of(
-                new Step(true, "PUT", own + "/settings", "{'reserve':{'bps':2000,'hold_s':86400}}", has("version", "1")),
-                new Step(false, "PUT", order + "?wait=5", sale.formatted(seller), has("status", "completed")),
+                new Step(
+                        true, "PUT", own + "/settings", "{'reserve':{'bps':2000,'hold_s':86400}}", has("version", "1")),
+                new Step(false, "PUT", order + "?wait=5", sale, has("status", "completed")),
                 balances(own, 800, 200),
                 new Step(
                         false,
@@ -141,7 +144,8 @@ final class RiskySellers {
         private void send(Step step, long dueUs) {
             String target = step.path.replace("{approval}", approval);
             client.sendAs(step.byClerk ? clerksKey : null, step.method, target, json(step.body), response -> {
-                JsonNode answer = Json.MAPPER.readTree(response.bodyText().startsWith("{") ? response.bodyText() : "{}");
+                JsonNode answer =
+                        Json.MAPPER.readTree(response.bodyText().startsWith("{") ? response.bodyText() : "{}");
                 if (step.isDone.test(answer)) {
                     approval = answer.path("approval").asString(approval);
                     goOn();
