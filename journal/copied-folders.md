@@ -31,6 +31,9 @@ lets `start-without` go on from the returned folder.
 | Treat the returned folder as empty | Not built. Two nodes that were started on empty volumes by mistake would stay halted after the right ones were put back |
 | **Peers save each slot's folder, and the last claim of any other** | Chosen. The evidence stays with the peers until the folder has caught up, so no crash of the returned node erases it |
 
+The first build saved a folder's id at its first claim, and so broke the cure for two emptied nodes: the folder that was put back was doubted because of an empty one that
+had only halted. `double-loss` failed on half of its seeds. A new folder now announces itself only once its verdict is to start, which costs it one more round of probes.
+
 **When to halt.**
 
 | Option | Outcome |

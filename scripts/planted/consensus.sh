@@ -5,7 +5,7 @@
 plant no-floor elections replica/RestartGuard 'return hasReachedFloor() || (floor != null && !last.isBefore(floor));' 'return true;'
 plant one-report elections replica/RestartRule '|| abandoned.contains(peer);' '|| true;'
 plant no-peer-term close-calls replica/RestartRule 'mapToInt(Report::term)' 'mapToInt(_ -> 0)'
-plant no-nonce close-calls-0.4 replica/RestartGuard 'report.nonce() != nonce || ' ''
+plant no-nonce close-calls-0.4 replica/RestartGuard 'report.nonce() != nonce' false
 plant floor-never-lowered elections replica/RestartGuard 'start.floor().isBefore(floor)' false
 plant vote-not-spent close-calls raft/LogAdapter '.setVotedFor(self)' ''
 

@@ -5,7 +5,7 @@
 plant three-reports five-close-calls replica/RestartRule 'reports.containsKey(peer) || ' \
   'reports.size() >= Shard.majorityOf(replicas) || reports.containsKey(peer) || '
 plant offer-without-commit five-close-calls replica/FloorOffers 'first.last.isBefore(log.applied())' true
-plant offer-without-nonce five-close-calls replica/RestartGuard 'offer.nonce() == nonce && ' ''
+plant offer-without-nonce five-close-calls replica/RestartGuard 'offer.nonce() != nonce || ' ''
 plant nearest-log-excuses five-close-calls replica/RestartRule '? other : one' '? one : other'
 plant no-offers five-two-lost replica/Referee 'reactor.view().placement().shard(shardId).replicas() == Shard.MIN_REPLICAS' true
 plant two-lost-disks-halt five-two-lost replica/RestartRule 'damaged.size() > Shard.minorityOf(replicas)' 'damaged.size() > 1'

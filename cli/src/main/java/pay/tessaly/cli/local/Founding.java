@@ -98,9 +98,12 @@ public final class Founding {
      * For a cluster whose gateway is simulated, so that an earlier one does no harm.
      *
      * @param awaitsArchive whether a new cluster is to take no work until its archive is on
+     * @param isThisBuild false if the nodes may be of a release that looks for no earlier cluster, and refuses the field
      */
-    Outcome initLocal(AdminClient node, Shape shape, boolean awaitsArchive) throws InterruptedException {
-        return init(node, shape.json().put("await_archive", awaitsArchive).put("ignore_earlier_cluster", true));
+    Outcome initLocal(AdminClient node, Shape shape, boolean awaitsArchive, boolean isThisBuild)
+            throws InterruptedException {
+        ObjectNode body = shape.json().put("await_archive", awaitsArchive);
+        return init(node, isThisBuild ? body.put("ignore_earlier_cluster", true) : body);
     }
 
     /** @param archiveUrl if there is one, a new cluster takes no work until its archive is on */

@@ -29,6 +29,7 @@ public final class LocalCluster implements Closeable {
     /** With the value {@code off}, a node doesn't rehearse. */
     public static final String REHEARSAL_VARIABLE = "TPAY_REHEARSAL";
 
+    private static final String NODE_LAUNCHER = "TPAY_NODE_LAUNCHER";
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration STOP_GRACE = Duration.ofSeconds(30);
     private static final int SEED_NODES = 3;
@@ -135,7 +136,8 @@ public final class LocalCluster implements Closeable {
     public Survival startNodes(@Nullable Archiving archiving) throws InterruptedException {
         nodes.forEach(node -> node.process().start());
         Founding founding = founding();
-        Survival survival = founding.initLocal(admin(nodes.getFirst()), spec.shape(), archiving != null)
+        Survival survival = founding.initLocal(
+                        admin(nodes.getFirst()), spec.shape(), archiving != null, System.getenv(NODE_LAUNCHER) == null)
                 .survival();
         if (archiving != null) {
             // First, since no shard starts while an archive that is on is missing.
@@ -279,7 +281,7 @@ public final class LocalCluster implements Closeable {
             variables.put(Trust.VARIABLE, authority.certificateFile().toString());
         }
         String launcher = System.getProperty("tpay.launcher", "./tpay");
-        String forNodes = System.getenv("TPAY_NODE_LAUNCHER");
+        String forNodes = System.getenv(NODE_LAUNCHER);
         if (forNodes != null && arguments.getFirst().equals("node")) {
             launcher = forNodes;
             // Otherwise that launcher would run this build's jars.

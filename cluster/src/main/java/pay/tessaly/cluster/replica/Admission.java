@@ -94,7 +94,7 @@ final class Admission implements RestartGuard.Sources {
     }
 
     void probe() {
-        probes.ask(guard.nonce(), claim.isMade() ? "" : shared.address(), claim.folder());
+        probes.ask(guard.nonce(), claim.isMade() ? "" : shared.address(), claim.folder(), guard.announcesFolder());
     }
 
     void onReport(PeerLink.Sender sender, Report report) {
@@ -123,10 +123,14 @@ final class Admission implements RestartGuard.Sources {
         if (claim.isRequired() && !guard.mayStart()) {
             continuity.onReport(from, report);
         }
+        boolean hadAnnounced = guard.announcesFolder();
         guard.onReport(
                 from,
                 report,
                 new RestartEvidence.Setting(hasPast(), waitsForAbsent(), move(), archiveKind(), running()));
+        if (guard.announcesFolder() && !hadAnnounced) {
+            probe();
+        }
         halt.onReport(guard, shard(), archive.applies());
     }
 

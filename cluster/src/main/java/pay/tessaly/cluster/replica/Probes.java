@@ -29,12 +29,13 @@ final class Probes {
     /**
      * @param unclaimedAt this node's address while the replica has yet to make its {@link Claim}, and otherwise empty
      * @param folder see {@link Claim#folder}
+     * @param announces see {@link RestartGuard#announcesFolder}
      */
-    void ask(long nonce, String unclaimedAt, long folder) {
+    void ask(long nonce, String unclaimedAt, long folder, boolean announces) {
         Encodable probe = out -> {
             out.number(nonce);
             if (folder != 0) {
-                out.text(unclaimedAt).number(folder);
+                out.text(unclaimedAt).number(folder).flag(announces);
             } else if (!unclaimedAt.isEmpty()) {
                 out.text(unclaimedAt);
             }

@@ -58,11 +58,14 @@ final class Referee {
         int from = sender.replicaId();
         long nonce = probe.number();
         String unclaimedAt = probe.remaining() > 0 ? probe.text() : "";
-        if (probe.remaining() > 0 && sender.holds()) {
-            log.setHolder(from, log.holder(from).claimedBy(probe.number(), log.claim(from)));
+        long folder = probe.remaining() > 0 ? probe.number() : 0;
+        if (folder != 0
+                && sender.holds()
+                && (probe.flag() || folder == log.holder(from).folder())) {
+            log.setHolder(from, log.holder(from).claimedBy(folder, log.claim(from)));
         }
         if (unclaimedAt.isEmpty() || unclaimedAt.equals(reactor.view().newest().address(shardId, from))) {
-            report(from, via, nonce, leads);
+            report(from, via, nonce, folder, leads);
         }
         if (sender.holds() && via == Shard.NO_REPLICA_ID) {
             offerFloor(from, nonce, batcher);
@@ -83,7 +86,7 @@ final class Referee {
         }
     }
 
-    private void report(int asker, int via, long nonce, BooleanSupplier leads) {
+    private void report(int asker, int via, long nonce, long folder, BooleanSupplier leads) {
         guard.whenReportable(() -> {
             boolean vouches = guard.hasReachedFloor();
             Report.Standing standing = seat.claim().isRequired()
@@ -93,7 +96,8 @@ final class Referee {
                             guard.folder(),
                             log.applied(),
                             seat.continuity().isAssured(),
-                            log.holder(asker).foreignClaim())
+                            log.holder(asker).claimForeignTo(folder),
+                            folder != 0 && folder != log.holder(asker).folder())
                     : Report.Standing.vouching(vouches && hasArchive.getAsBoolean());
             probes.answer(asker, via, guard.report(nonce, leads.getAsBoolean(), standing));
         });

@@ -26,6 +26,7 @@ record Report(long nonce, int term, LogPosition last, boolean damaged, Standing 
      * @param committed the last entry that it knows to have committed
      * @param isAssured see {@link ContinuityWatch}
      * @param foreignClaim the latest claim to the asker's slot that another folder made, or 0. Since V0_7
+     * @param lacksFolder whether it has yet to take the asker's folder for the slot's holder. Since V0_7
      */
     record Standing(
             boolean vouches,
@@ -33,7 +34,8 @@ record Report(long nonce, int term, LogPosition last, boolean damaged, Standing 
             FolderState folder,
             LogPosition committed,
             boolean isAssured,
-            long foreignClaim)
+            long foreignClaim,
+            boolean lacksFolder)
             implements Encodable {
         private static final int VOUCHES = 1;
         private static final int UNSAVED = 2;
@@ -42,9 +44,10 @@ record Report(long nonce, int term, LogPosition last, boolean damaged, Standing 
         private static final int ASSURED = 5;
         private static final int COPY = 6;
         private static final int FOREIGN_CLAIM = 7;
+        private static final int LACKS_FOLDER = 8;
 
         static Standing vouching(boolean vouches) {
-            return new Standing(vouches, false, FolderState.UNDOUBTED, LogPosition.EMPTY, false, 0);
+            return new Standing(vouches, false, FolderState.UNDOUBTED, LogPosition.EMPTY, false, 0, false);
         }
 
         boolean isOld() {
@@ -61,11 +64,12 @@ record Report(long nonce, int term, LogPosition last, boolean damaged, Standing 
                     .flag(ASSURED, isAssured)
                     .flag(COPY, folder == FolderState.COPY)
                     .number(FOREIGN_CLAIM, foreignClaim)
+                    .flag(LACKS_FOLDER, lacksFolder)
                     .end();
         }
 
         static Standing read(Decoder in) {
-            var fields = TaggedFields.readIfAny(in, FOREIGN_CLAIM);
+            var fields = TaggedFields.readIfAny(in, LACKS_FOLDER);
             FolderState unlessCopied = fields.flag(OLD) ? FolderState.OLD : FolderState.UNDOUBTED;
             return new Standing(
                     fields.flag(VOUCHES),
@@ -73,7 +77,8 @@ record Report(long nonce, int term, LogPosition last, boolean damaged, Standing 
                     fields.flag(COPY) ? FolderState.COPY : unlessCopied,
                     requireNonNullElse(fields.nested(COMMITTED, LogPosition::read), LogPosition.EMPTY),
                     fields.flag(ASSURED),
-                    fields.number(FOREIGN_CLAIM));
+                    fields.number(FOREIGN_CLAIM),
+                    fields.flag(LACKS_FOLDER));
         }
     }
 

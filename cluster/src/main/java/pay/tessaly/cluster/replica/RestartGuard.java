@@ -6,6 +6,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.replica.RestartEvidence.Setting;
 import pay.tessaly.cluster.store.FolderState;
 import pay.tessaly.cluster.store.LogPosition;
@@ -41,6 +42,7 @@ final class RestartGuard {
     private boolean inherited;
     private boolean isInheritanceDurable;
     private boolean hasPaused;
+    private boolean announcesFolder;
 
     /** @param assignment a number for the replica and its epoch, above 0 */
     RestartGuard(ShardLog log, long nonce, int assignment, int replicas, Sources sources) {
@@ -52,7 +54,9 @@ final class RestartGuard {
     }
 
     void onReport(int replicaId, Report report, Setting current) {
-        if (report.nonce() != nonce || hasReachedFloor()) {
+        if (report.nonce() != nonce
+                || hasReachedFloor()
+                || (announcesFolder && report.standing().lacksFolder())) {
             return;
         }
         reports.put(replicaId, report);
@@ -60,10 +64,32 @@ final class RestartGuard {
         setting = current;
         RestartVerdict verdict = decide();
         if (verdict instanceof RestartVerdict.Start start) {
-            obey(start);
+            if (!mustAnnounceFolder()) {
+                obey(start);
+            }
         } else if (verdict instanceof RestartVerdict.Halt halted && floor == null) {
             halt = halted;
         }
+    }
+
+    /**
+     * A folder that is new to its peers has them save its id before it takes part, so that the slot's earlier folder is doubted if it
+     * returns. One that halts never does, or putting the earlier folder back would no longer end the halt.
+     */
+    boolean announcesFolder() {
+        return announcesFolder;
+    }
+
+    /** If so, the reports are gathered again. */
+    private boolean mustAnnounceFolder() {
+        boolean isNew = floor == null
+                && reports.values().stream()
+                        .anyMatch(report -> report.standing().lacksFolder());
+        if (isNew) {
+            announcesFolder = true;
+            reports.clear();
+        }
+        return isNew;
     }
 
     /** The archive is asked, and new work paused, only if a verdict depends on it. */
@@ -108,7 +134,10 @@ final class RestartGuard {
 
     /** The entry covers all that this replica promised before it started, whatever the reports say. */
     void onOffer(FloorOffers.Offer offer) {
-        if (offer.nonce() == nonce && !hasReachedFloor()) {
+        if (offer.nonce() != nonce || hasReachedFloor() || mustAnnounceFolder()) {
+            return;
+        }
+        if (!announcesFolder || floor != null || reports.size() >= Shard.majorityOf(replicas)) {
             log.raiseTerm(offer.entry().term());
             floor = floor == null || offer.entry().isBefore(floor) ? offer.entry() : floor;
             halt = null;

@@ -5,7 +5,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 
 /**
- * The data folder that last claimed a slot in its present epoch, as one replica knows it. Since V0_7.
+ * The data folder that last took part under a slot in its present epoch, as one replica knows it. Since V0_7.
  *
  * @param folder a random id that the folder chose for this slot, or 0 if none is known
  * @param claim that folder's latest claim. For the replica's own slot, it is the latest under which it caught up
@@ -15,7 +15,11 @@ public record Holder(long folder, long claim, long foreignClaim) implements Enco
     public static final Holder UNKNOWN = new Holder(0, 0, 0);
 
     public Holder claimedBy(long claimant, long newClaim) {
-        return new Holder(claimant, newClaim, claimant == folder ? foreignClaim : claim);
+        return new Holder(claimant, newClaim, claimForeignTo(claimant));
+    }
+
+    public long claimForeignTo(long claimant) {
+        return claimant == folder ? foreignClaim : claim;
     }
 
     @Override

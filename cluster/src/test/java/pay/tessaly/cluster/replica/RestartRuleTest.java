@@ -205,7 +205,8 @@ class RestartRuleTest {
                 member.fate == Fate.COPY ? FolderState.COPY : FolderState.UNDOUBTED,
                 at(Math.max(0, member.entries - 1)),
                 false,
-                0);
+                0,
+                false);
         return new Report(
                 0, member.entries, at(member.entries), member.fate == Fate.WIPED, standing, marks.get(member.entries));
     }
