@@ -41,6 +41,10 @@ public final class HttpClient implements AutoCloseable {
     // One client makes the calls of two cores.
     private static final int HTTP_1_CONNECTIONS_MAX = 8192;
     private static final int HTTP_2_CONNECTIONS_MAX = 256;
+    private static final int DIALS_A_TURN = 16;
+    /** Longer than a busy reactor leaves its sockets unread. */
+    private static final long DIAL_TURN_MS = 4;
+
     private static final long SWEEP_MS = 50;
     private static final long REDIAL_AFTER_NS = TimeUnit.MILLISECONDS.toNanos(100);
     private static final long LOG_EVERY_NS = TimeUnit.SECONDS.toNanos(30);
@@ -62,6 +66,7 @@ public final class HttpClient implements AutoCloseable {
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
     private @Nullable ClientConnection current;
     private int dialing;
+    private int dialsInTurn;
     private long redialAtNs = System.nanoTime();
     private long logAtNs = redialAtNs;
     private long sentAtNs = redialAtNs;
@@ -291,9 +296,28 @@ public final class HttpClient implements AutoCloseable {
                         .filter(pooled -> pooled.http2 && pooled.connection.isOpening())
                         .count()
                 : 0;
-        while (dialing + opening < wanted && pool.size() + dialing < connectionsMax) {
+        while (dialing + opening < wanted && pool.size() + dialing < connectionsMax && takeTurnToDial()) {
             dial();
         }
+    }
+
+    /**
+     * After a stall many calls wait, though their connections' answers lie unread. A dial for each would stall the loop again, and so
+     * on without end. So the loop reads its sockets after every few dials.
+     */
+    private boolean takeTurnToDial() {
+        if (dialsInTurn == 0) {
+            loop.schedule(
+                    () -> {
+                        dialsInTurn = 0;
+                        if (!closed) {
+                            grow(System.nanoTime());
+                        }
+                    },
+                    DIAL_TURN_MS,
+                    TimeUnit.MILLISECONDS);
+        }
+        return dialsInTurn++ < DIALS_A_TURN;
     }
 
     private void dial() {
