@@ -57,6 +57,12 @@ courier read the history in order, and each would then have made a cold read for
 No sum in constant memory can show that no leg's amount has gone wrong, unless the legs that are still pending are listed. So it still keeps each leg, but in a slot of 12 bytes, in 1,024 small tables.
 One pass holds about 12 million legs of a shard with the default heap, and each further 12 million take one more. Both checks now run on the background thread.
 
+With 10 million legs pending on one shard, `verify` read each of three replicas once, and passed after 265 s. That was one run, on a machine with five times as many busy threads as CPUs.
+**The leader still changed once, 5 s after the start,** and came back 7 s later. An earlier run, beside a sale that overloaded the shard, had such a change too. Neither had any later one. We suspect the 25 MB image that a replica writes on its
+event loop when the check begins, which grows with the accounts and not with the legs. We didn't confirm that, or repeat the run on a quiet machine.
+
+The same 10 million legs then fell due at one time, and were released within 165 s, which is 61,000 a second. Release 0.6.0 did 23,000 on another day. A leader now takes a step every 5 ms once it is a second behind, in place of 20.
+
 ## Checks
 
 `PlainLegsTest` gives a ledger of this level and one of the level before the same random commands, and compares every answer. The suite `pending` finds the planted bugs `change-not-queued`,
