@@ -26,6 +26,11 @@ final class CopyPacer {
         return pieceBytes;
     }
 
+    /** Whether round trips, and not bytes, take most of a short copy's time. */
+    boolean isDistant() {
+        return roundTripMs > MAX_TRANSFER_MS;
+    }
+
     /** Any answer bounds the round trip, which is time in which nothing is busy. */
     void onAnswer(long tookMs) {
         roundTripMs = Math.min(roundTripMs, tookMs);

@@ -45,6 +45,7 @@ final class Import {
     private long copiedUpTo;
     private long writingUpTo;
     private long fetchedUpTo;
+    private long filesFrom = Long.MAX_VALUE;
     private boolean writing;
     private @Nullable Runnable afterWrite;
     private boolean stopped;
@@ -114,10 +115,15 @@ final class Import {
         }));
     }
 
+    /**
+     * Files take several round trips, and the shard may commit nothing until this replica has caught up. So the first stretch from a
+     * distant peer comes as records, which is all that most copies need.
+     */
     private void copyFiles() {
-        if (takesFiles) {
+        if (takesFiles && !pacer.isDistant()) {
             listSegments(0);
         } else {
+            filesFrom = takesFiles ? fetchedUpTo + ReadAhead.STRETCH_BYTES : Long.MAX_VALUE;
             copyHistory();
         }
     }
@@ -234,6 +240,9 @@ final class Import {
         copyPiece(Long.MAX_VALUE, bytes -> {
             if (bytes <= Export.PIECE_BYTES / 2) {
                 whenAllWritten(() -> source.snapshot(ifAnswered(this::finish)));
+            } else if (fetchedUpTo >= filesFrom) {
+                filesFrom = Long.MAX_VALUE;
+                pace(askedMs, bytes, () -> listSegments(0));
             } else {
                 pace(askedMs, bytes, this::copyHistory);
             }
