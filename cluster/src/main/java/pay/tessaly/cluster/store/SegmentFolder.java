@@ -3,17 +3,17 @@ package pay.tessaly.cluster.store;
 import static java.util.Objects.requireNonNullElse;
 
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
 import java.util.NavigableSet;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.cluster.store.SegmentList.Entry;
 
 /**
  * The {@linkplain SegmentFile sealed segments} of one history. They never overlap. What lies between and after them is in the history's
@@ -31,16 +31,16 @@ final class SegmentFolder {
     /** About 1 MB of them, for 1 GB of history. */
     private static final int KEPT_TABLES = 256;
 
-    private record Entry(SegmentId id, String file) {}
-
     private final Disk disk;
     private final String folder;
     private final long historyId;
 
-    /** By where each starts, as are the next two. */
-    private final NavigableMap<Long, Entry> entries = new ConcurrentSkipListMap<>();
+    private final long offlineId;
+    private final SegmentList entries = new SegmentList();
 
+    /** By where each starts, as are the tables. */
     private final NavigableSet<Long> damaged = new ConcurrentSkipListSet<>();
+
     private final Long2ObjectLinkedOpenHashMap<SegmentFile> tables = new Long2ObjectLinkedOpenHashMap<>();
     private volatile long end = HistoryFile.START;
 
@@ -49,6 +49,8 @@ final class SegmentFolder {
         this.disk = disk;
         folder = shardFolder + '/' + NAME;
         historyId = checksums.historyId();
+        offlineId = HistoryChecksums.offlineId(shardFolder);
+        List<Entry> found = new ArrayList<>();
         for (String file : disk.list(folder)) {
             Matcher name = FILE.matcher(file);
             if (name.matches()) {
@@ -57,13 +59,16 @@ final class SegmentFolder {
                         Long.parseLong(name.group(2)),
                         HexFormat.fromHexDigitsToLong(name.group(3)));
                 long owner = HexFormat.fromHexDigitsToLong(name.group(4));
-                boolean isRestored = owner == HistoryChecksums.offlineId(shardFolder)
-                        && id.to() <= checksums.plain().upTo();
-                if (owner == historyId || (isRestored && !entries.containsKey(id.from()))) {
-                    note(new Entry(id, folder + '/' + file));
+                if (owner == historyId
+                        || (owner == offlineId && id.to() <= checksums.plain().upTo())) {
+                    found.add(new Entry(id, owner != historyId));
                 }
             }
         }
+        // A restored file may have outlasted the one that mended it, which then comes later and takes its place.
+        found.sort(Comparator.comparingLong((Entry entry) -> entry.id().from())
+                .thenComparing(entry -> !entry.isRestored()));
+        found.forEach(this::note);
     }
 
     /** The segments of a backup, or of a folder that a restore is making. */
@@ -72,8 +77,8 @@ final class SegmentFolder {
     }
 
     private @Nullable Entry note(Entry entry) {
-        Entry replaced = entries.put(entry.id.from(), entry);
-        end = Math.max(end, entry.id.to());
+        Entry replaced = entries.put(entry);
+        end = Math.max(end, entry.id().to());
         return replaced;
     }
 
@@ -86,59 +91,59 @@ final class SegmentFolder {
     @Nullable
     SegmentId at(long position) {
         Entry entry = entryAt(position);
-        return entry == null ? null : entry.id;
+        return entry == null ? null : entry.id();
     }
 
     private @Nullable Entry entryAt(long position) {
-        Map.Entry<Long, Entry> floor = position < end ? entries.floorEntry(position) : null;
-        return floor == null || floor.getValue().id.to() <= position ? null : floor.getValue();
+        Entry last = position < end ? entries.lastUpTo(position) : null;
+        return last == null || last.id().to() <= position ? null : last;
     }
 
     /** The first so many that start at or after a position. */
     List<SegmentId> from(long position, int most) {
-        return entries.tailMap(position).values().stream()
-                .limit(most)
-                .map(Entry::id)
-                .toList();
+        return entries.from(position, most).stream().map(Entry::id).toList();
     }
 
     /** The block that has a position, or else the gap between segments in which it lies. A damaged segment is noted. */
     Stretch stretchAt(long position) {
-        Entry entry = entryAt(position);
-        if (entry == null) {
-            Map.Entry<Long, Entry> before = entries.floorEntry(position);
-            long from =
-                    before == null ? HistoryFile.START : before.getValue().id.to();
+        Entry entry = entries.lastUpTo(position);
+        if (entry == null || entry.id().to() <= position) {
+            List<SegmentId> next = from(position + 1, 1);
             return new Stretch(
-                    Math.min(from, position), requireNonNullElse(entries.higherKey(position), Long.MAX_VALUE), null);
+                    entry == null
+                            ? Math.min(HistoryFile.START, position)
+                            : entry.id().to(),
+                    next.isEmpty() ? Long.MAX_VALUE : next.getFirst().from(),
+                    null);
         }
-        SegmentFile.Source source = (offset, length) -> disk.read(entry.file, offset, length);
+        String file = nameOf(entry);
+        SegmentFile.Source source = (offset, length) -> disk.read(file, offset, length);
         // A check of the whole history comes by each segment's start, and must find damage to a table that is in
         // memory.
-        SegmentFile kept = position == entry.id.from() ? null : keptTable(entry);
+        SegmentFile kept = position == entry.id().from() ? null : keptTable(entry);
         Stretch block = kept == null ? null : kept.blockAt(position, source);
         // The file may have been replaced since its table was read.
         block = block != null && block.records() != null
                 ? block
                 : readTable(entry).blockAt(position, source);
         if (block.records() == null) {
-            damaged.add(entry.id.from());
+            damaged.add(entry.id().from());
         }
         return block;
     }
 
     private synchronized @Nullable SegmentFile keptTable(Entry entry) {
-        return tables.getAndMoveToLast(entry.id.from());
+        return tables.getAndMoveToLast(entry.id().from());
     }
 
     private SegmentFile readTable(Entry entry) {
-        SegmentFile table = SegmentFile.read(entry.id, disk.read(entry.file, 0, SegmentFile.TABLE_BYTES));
+        SegmentFile table = SegmentFile.read(entry.id(), disk.read(nameOf(entry), 0, SegmentFile.TABLE_BYTES));
         if (table == null) {
-            damaged.add(entry.id.from());
-            table = SegmentFile.salvage(entry.id, requireNonNullElse(disk.read(entry.file), new byte[0]));
+            damaged.add(entry.id().from());
+            table = SegmentFile.salvage(entry.id(), requireNonNullElse(disk.read(nameOf(entry)), new byte[0]));
         }
         synchronized (this) {
-            tables.putAndMoveToLast(entry.id.from(), table);
+            tables.putAndMoveToLast(entry.id().from(), table);
             if (tables.size() > KEPT_TABLES) {
                 tables.removeFirst();
             }
@@ -150,7 +155,7 @@ final class SegmentFolder {
     @Nullable
     SegmentId anyDamaged() {
         // One that was deleted while it was being read has no entry.
-        damaged.removeIf(from -> !entries.containsKey(from));
+        damaged.removeIf(from -> entries.startingAt(from) == null);
         Long first = damaged.ceiling(0L);
         return first == null ? null : at(first);
     }
@@ -161,11 +166,11 @@ final class SegmentFolder {
 
     /** The whole of a file, checked. Null if it is damaged or isn't here. */
     byte @Nullable [] fileOf(SegmentId id) {
-        Entry entry = entries.get(id.from());
-        if (entry == null || !entry.id.equals(id)) {
+        Entry entry = entries.startingAt(id.from());
+        if (entry == null || !entry.id().equals(id)) {
             return null;
         }
-        byte[] whole = disk.read(entry.file);
+        byte[] whole = disk.read(nameOf(entry));
         if (whole == null || !SegmentFile.isIntact(id, whole)) {
             damaged.add(id.from());
             return null;
@@ -175,6 +180,11 @@ final class SegmentFolder {
 
     /** The name that a file gets here. */
     String nameOf(SegmentId id) {
+        return nameOf(new Entry(id, false));
+    }
+
+    private String nameOf(Entry entry) {
+        SegmentId id = entry.id();
         return folder
                 + '/'
                 + id.from()
@@ -183,7 +193,7 @@ final class SegmentFolder {
                 + '-'
                 + HexFormat.of().toHexDigits(id.digest())
                 + '-'
-                + Long.toHexString(historyId);
+                + Long.toHexString(entry.isRestored() ? offlineId : historyId);
     }
 
     /** Writes and syncs a file that no reader sees until it is {@linkplain #publish published}. */
@@ -208,8 +218,8 @@ final class SegmentFolder {
      * @return false if another has come first, as when a copy from a peer meets this replica's own sealing
      */
     boolean publish(SegmentId id) {
-        Map.Entry<Long, Entry> last = entries.lowerEntry(id.to());
-        SegmentId before = last == null ? null : last.getValue().id;
+        Entry last = entries.lastUpTo(id.to() - 1);
+        SegmentId before = last == null ? null : last.id();
         if (before != null
                 && before.to() > id.from()
                 && !(before.from() == id.from() && before.to() == id.to() && isDamaged(before))) {
@@ -217,10 +227,10 @@ final class SegmentFolder {
             return false;
         }
         disk.rename(nameOf(id) + DRAFT, nameOf(id));
-        Entry replaced = note(new Entry(id, nameOf(id)));
+        Entry replaced = note(new Entry(id, false));
         forget(id.from());
-        if (replaced != null && !replaced.file.equals(nameOf(id))) {
-            disk.delete(replaced.file);
+        if (replaced != null && !nameOf(replaced).equals(nameOf(id))) {
+            disk.delete(nameOf(replaced));
         }
         return true;
     }
@@ -238,10 +248,11 @@ final class SegmentFolder {
 
     /** For segments whose records have been evicted. */
     void deleteUpTo(long position) {
-        entries.headMap(position).values().stream()
-                .filter(entry -> entry.id.to() <= position)
-                .toList()
-                .forEach(this::delete);
+        for (List<Entry> first = entries.from(0, 1);
+                !first.isEmpty() && first.getFirst().id().to() <= position;
+                first = entries.from(0, 1)) {
+            delete(first.getFirst());
+        }
     }
 
     /**
@@ -249,18 +260,17 @@ final class SegmentFolder {
      * the history's own file, and if the shard has since gone on without this replica, a segment would hide them behind other records.
      */
     void deleteAfter(long checkpointedEnd) {
-        List.copyOf(entries.tailMap(checkpointedEnd).values()).reversed().forEach(this::delete);
-        end = entries.isEmpty()
-                ? HistoryFile.START
-                : entries.lastEntry().getValue().id.to();
+        entries.from(checkpointedEnd, Integer.MAX_VALUE).reversed().forEach(this::delete);
+        Entry last = entries.lastUpTo(Long.MAX_VALUE);
+        end = last == null ? HistoryFile.START : last.id().to();
         disk.list(folder).stream()
                 .filter(file -> file.endsWith(DRAFT))
                 .forEach(file -> disk.delete(folder + '/' + file));
     }
 
     private void delete(Entry entry) {
-        entries.remove(entry.id.from());
-        forget(entry.id.from());
-        disk.delete(entry.file);
+        entries.remove(entry.id().from());
+        forget(entry.id().from());
+        disk.delete(nameOf(entry));
     }
 }
