@@ -98,9 +98,14 @@ class InsistentBurstTest extends ShopWorld {
         world.client().await("PUT", "/v1/payout-runs/r", "{\"currency\": \"USD\"}");
         time.passMs(60_000);
 
-        assertThat(shop.sell(2, 10_000).acceptedShare()).isOne();
-        time.passMs(50_000);
-        shop.expectAllCompleted();
+        for (int i = 0; i < 100; i++) {
+            String path = "/v1/checkouts/beside" + i;
+            send(new Shop.Call("PUT", path, Shop.order(0, 1, "")), path, "completed", time.nowMs());
+            time.passMs(500);
+        }
+        time.passMs(62_000);
+
+        assertThat(inTime).hasSize(100);
     }
 
     private void assertSinglePayoutsKeepAShare() {
