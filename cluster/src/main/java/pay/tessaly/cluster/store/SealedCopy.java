@@ -42,16 +42,18 @@ public final class SealedCopy {
     public void write(byte[] image, long historyEnd) {
         ArrayDeque<SegmentId> listed = new ArrayDeque<>();
         boolean mayListMore = true;
+        // A segment that is no use, such as one that ends beyond this backup, must not be listed again.
+        long listedUpTo = HistoryFile.START;
         for (long position = HistoryFile.START; position < historyEnd; ) {
             if (listed.isEmpty() && mayListMore) {
-                mayListMore = listed.addAll(source.segmentsFrom(position));
+                mayListMore = listed.addAll(source.segmentsFrom(Math.max(position, listedUpTo)));
             }
             SegmentId next = listed.peek();
             if (next == null || next.from() > position) {
                 position = seal(position, next == null ? historyEnd : Math.min(next.from(), historyEnd));
             } else {
-                listed.remove();
-                position = next.to() <= historyEnd && copy(next) ? next.to() : position;
+                listedUpTo = listed.remove().to();
+                position = next.from() == position && next.to() <= historyEnd && copy(next) ? next.to() : position;
             }
         }
         target.write(image, historyEnd, source);
