@@ -55,3 +55,19 @@ An authorization may state `capture_before`, which travels in its outcome and re
 deadline is 15 minutes earlier, or six hours where shipped legs wait for the one capture, and at most a quarter of the
 hold's life. Six hours is a guess at the longest outage worth surviving. A longer one at that moment lets the hold expire,
 and the shipped legs are declined.
+
+## Capacity
+
+`tpay bench workloads/sale.json --ramp --base 40000 --server-cpus 0-2`, with and without `--one-capture`, in turn on one
+32-vCPU EPYC at 8edc8ebc. All six audits were clean.
+
+| Three runs each | A capture for each leg | One capture |
+|---|---|---|
+| Checkouts a second | 15,000; 22,333; 23,667 | 18,333; 25,000; 33,000 |
+| With p99 within 100 ms | none; none; 11,000 | none; 14,333; 19,667 |
+| Seconds that the CPUs waited for their host | 293; 141; 67 | 204; 13; 2 |
+| CPU for each completed checkout, overload included (µs) | 341; 258; 237 | 218; 214; 189 |
+| Disk for each (bytes) | 909; 775; 736 | 663; 658; 621 |
+
+The medians differ by 12%, but the ranges overlap and the host disturbed the per-leg runs more. A gain in capacity isn't
+established.

@@ -123,7 +123,8 @@ final class LegModel {
                     take("platform:funding:" + source) == (hasFailed ? 0 : back - paid),
                     "has left " + source + " wrong");
         });
-        if (operations.stream()
+        if (!cart.hasMovedChargeback
+                && operations.stream()
                         .allMatch(each ->
                                 each.status() == OperationStatus.SUCCEEDED && each.type() != OperationType.CHARGEBACK)
                 && refunds.stream()

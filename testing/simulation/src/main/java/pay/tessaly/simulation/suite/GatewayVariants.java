@@ -50,7 +50,10 @@ final class GatewayVariants {
             Map.entry("lost-history", 3),
             Map.entry("carts-restore", 2),
             Map.entry("restored-challenges", 1),
-            Map.entry("restored-failover", 1));
+            Map.entry("restored-failover", 1),
+            Map.entry("attempts", 2),
+            Map.entry("restored-attempts", 1),
+            Map.entry("take-over-carts", 1));
 
     private GatewayVariants() {}
 
