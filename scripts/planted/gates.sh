@@ -28,7 +28,7 @@ plant restore-lacks-call take-over gateway/CallGate 'gate.whenArchived(() ->' 'g
 plant restore-lacks-posted take-over leader/OutboxRelay 'gate().whenArchived(' 'gate().whenArchived(0, '
 plant count-before-the-base gates upload/ShardUploader 'base != null && reaches > archived' 'reaches > archived'
 plant mirror-counts-before-the-base gates upload/LogUploader ' || !sender.hasBase()' ''
-plant count-out-of-order gates upload/LogUploader 'LARGE_OBJECT_BYTES = 1 << 20' 'LARGE_OBJECT_BYTES = 1' 'upload.isDone = true;' \
+plant count-out-of-order gates-0.6 upload/LogUploader 'upload.isDone = true;' \
   'upload.isDone = true; upload.lastEntries.forEach((sender, last) -> sender.onStored(last.item().position().index(), false));'
 plant call-without-store-lease store-outage upload/ArchiveGate 'uplink != null && uplink.holdsLease(loop.nowMs())' true
 plant run-on-when-sealed take-over upload/Lease 'if (seal.isPresent())' 'if (false)'

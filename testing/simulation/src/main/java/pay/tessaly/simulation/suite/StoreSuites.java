@@ -2,6 +2,7 @@ package pay.tessaly.simulation.suite;
 
 import java.util.List;
 import java.util.stream.Stream;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.backup.Restores;
 import pay.tessaly.simulation.backup.TrailingStories;
 import pay.tessaly.simulation.fault.Faults;
@@ -30,6 +31,14 @@ final class StoreSuites {
                 new Listed(new Suite("full-stop", Shape::small, world -> List.of(new FullStop(world))), 2),
                 new Listed(
                         new Suite("gates", GateStories::shape, world -> List.of(new GateStories(world))),
+                        GateStories.COUNT),
+                // Below V0_7 no head has a copy, so even small log objects overlap, as large ones always do.
+                new Listed(
+                        new Suite(
+                                "gates-0.6",
+                                GateStories::shape,
+                                world -> List.of(new GateStories(world)),
+                                FeatureLevel.V0_6),
                         GateStories.COUNT),
                 new Listed(new Suite("enable-archive", Shape::small, StoreSuites::enabling), 12),
                 new Listed(new Suite("early-loss", StoreSuites::earlyLossShape, StoreSuites::earlyLoss), 6),
