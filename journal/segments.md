@@ -59,8 +59,32 @@ Segments after the checkpoint are deleted at a start, so a copy that a restart i
 A backup has only segments, since a sparse file grows when it is copied carelessly. The command seals the unsealed end itself, at the same records as the nodes will.
 A shared pool of segments for all backups would need its own collection of garbage. Hard links leave that to the file system.
 
+A copy from a distant peer [starts with records](bugs/files-slow-a-distant-copy.md).
+
+## Measured
+
+```sh
+CORES=8 RAMP_S=10 WARM_S=10 HOLD_S=48 WORKLOAD=workloads/sale-real.json INIT_FLAGS="--checkout-shards 4 --ledger-shards 2" scripts/drill.sh full-books 25000
+```
+
+Release 0.6.0 and 172ba65c took turns on a machine of 32 cores that ran nothing else, three runs each, with 1.08 million checkouts. That commit had the first form of block, and its drill took the backup during the sale.
+It also has other changes, of which pending funds without keys shrank the index. In its third run the virtual CPUs waited 395 s for the host, against 1 to 7 in the others.
+
+| On one node | 0.6.0 | 172ba65c |
+| --- | --- | --- |
+| History before compression, MB | 1,059, 1,066, 1,062 | 1,079, 1,079, 983 |
+| Unsealed on the disk, MB | All | 220, 241, 233 |
+| Segments, MB | | 501, 488, 440 |
+| Index, MB | 105, 111, 101 | 23, 22, 21 |
+| From an empty node's start until it has every shard, s. Its start takes 1.6 | 5.1, 5.8, 6.0 | 4.6, 4.9, 15.8 |
+| A status read with the files out of the page cache, median of 200, ms | 1.8, 2.2, 2.5 | 1.3, 1.9, 3.5 |
+| A backup during the sale, on the load generator's cores, MB in 14 s | 303, 390, 299 | 241, 249, 53, compressed |
+
+Segments took 0.58 of their records. So a sealed checkout took about 605 bytes with its index, where 0.6.0 took 1,085. **The aim was 550.** The rebuild is too short to say much about large ones.
+The 2,000 orders that were read lie together, so later reads may have found their blocks cached.
+
 ## A cold page of the index
 
 The filters pass about one new id in 400 for each run, and the leader then reads a page. Reader threads would cost a hop even when that page is cached, and the workers run at a low priority.
-So the loop asks `mincore`, has the kernel read a missing page, and runs the request again each millisecond. After 100 ms it reads the page itself. The gain on a cold disk wasn't measured.
+So the loop asks `mincore`, has the kernel read a missing page, and runs the request again each millisecond. After 100 ms it reads the page itself. In one run of 400 cold pages on a busy virtual machine, asking took the caller 98 µs at the median, and reading 267. The gain for a sale wasn't measured.
 Repeats and status reads of old checkouts still read their blocks on the loop.

@@ -41,7 +41,8 @@ class SealedCopyTest {
                 draft.add(history, (int) from, SegmentDraft.reach(from, segmentBytes));
                 SegmentDraft.Finished sealed = draft.finish();
                 if (random.nextInt(4) > 0) {
-                    files.put(sealed.id(), random.nextInt(4) > 0 ? sealed.parts().getFirst() : new byte[0]);
+                    files.put(
+                            sealed.id(), random.nextInt(4) > 0 ? sealed.parts().getFirst() : new byte[0]);
                 }
                 from = sealed.id().to();
             }
@@ -60,7 +61,10 @@ class SealedCopyTest {
         @Override
         public List<SegmentId> segmentsFrom(long position) {
             count();
-            return files.keySet().stream().filter(id -> id.from() >= position).limit(2).toList();
+            return files.keySet().stream()
+                    .filter(id -> id.from() >= position)
+                    .limit(2)
+                    .toList();
         }
 
         @Override
@@ -79,9 +83,11 @@ class SealedCopyTest {
             Replica replica = new Replica(random);
             long end = replica.ends.get(random.nextInt(replica.ends.size()));
 
-            new SealedCopy(new ShardFiles(disk, shard), replica, LOG_SEGMENT_BYTES, _ -> false).write(new byte[] {1}, end);
+            new SealedCopy(new ShardFiles(disk, shard), replica, LOG_SEGMENT_BYTES, _ -> false)
+                    .write(new byte[] {1}, end);
 
-            HistoryFile copy = new HistoryFile(disk, Storage.folderOf(shard), HistoryChecksums.offline(shard), new DamageCounts());
+            HistoryFile copy =
+                    new HistoryFile(disk, Storage.folderOf(shard), HistoryChecksums.offline(shard), new DamageCounts());
             assertThat(copy.segments().end()).isEqualTo(end);
             assertThat(copy.records(HistoryFile.START, end, (int) end))
                     .isEqualTo(Arrays.copyOfRange(replica.history, (int) HistoryFile.START, (int) end));
