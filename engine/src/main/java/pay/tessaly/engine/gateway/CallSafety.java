@@ -190,11 +190,14 @@ final class CallSafety {
         return true;
     }
 
-    /** What the next leader can go on from, or null. A proof that has met a search that is behind isn't passed on. */
+    /**
+     * What the next leader can go on from, or null. A proof that has met a search that is behind isn't passed on. The wait after an
+     * operator's word is passed on only for a call that could pay twice, since a leader that lacks the word makes no proof of that one.
+     */
     Briefing.@Nullable Note note(OperationRef ref, boolean copyUnderWay, long nowMs) {
         boolean neverSent = use.onlyLostClusterMayHaveSent();
         Copies copies = neverSent || state instanceof RuledOut ? Copies.NONE_OF_OURS : Copies.MAY_HAVE_RUN;
-        if (provableAtMs() != NEVER && !isFailedByOperator() && doubt != Doubt.SEARCH_BEHIND) {
+        if (provableAtMs() != NEVER && (isFailedByOperator() ? canPayTwice : doubt != Doubt.SEARCH_BEHIND)) {
             return new Briefing.Note(ref, copies, ending(), proofLeftMs(nowMs));
         }
         if (!mayHaveRun() && !copyUnderWay) {
@@ -206,9 +209,7 @@ final class CallSafety {
     /** See {@link Briefing}. The proof leaves this leader the time to get a canary. */
     void adopt(Briefing.Note note, long nowMs) {
         Outcome.Result ending = note.ending();
-        if ((use.hasSentCopy() && !note.copies().rulesOutAll())
-                || isFailedByOperator()
-                || (state instanceof GivenUp && ending() != ending)) {
+        if ((use.hasSentCopy() && !note.copies().rulesOutAll()) || (isFailedByOperator() && !canPayTwice) || (state instanceof GivenUp && ending() != ending)) {
             return;
         }
         use.hear(note.copies(), nowMs);
@@ -223,7 +224,7 @@ final class CallSafety {
         }
         long atMs = Math.min(provableAtMs(), withSlack(nowMs + Math.max(note.provableInMs(), 2 * lagMs())));
         boolean noneRan = note.copies() != Copies.MAY_HAVE_RUN && ending == Outcome.Result.DECLINED;
-        if (noneRan && !(state instanceof HoldVoided)) {
+        if (noneRan && !(state instanceof HoldVoided) && !isFailedByOperator()) {
             become(new RuledOut(ending, atMs));
         } else if (state instanceof GivenUp givenUp && provableAtMs() != NEVER) {
             become(givenUp.provableAt(atMs));

@@ -14,6 +14,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import pay.tessaly.engine.gateway.CallProgress.Doubt;
 import pay.tessaly.engine.gateway.CallSafety.Origin;
+import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Outcome;
 
@@ -163,6 +164,27 @@ class CallSafetyTest {
         assertThat(safety.onLookedUp(late, 2000, 2000, 2000)).isNull();
         assertThat(safety.state()).isInstanceOf(CallState.FailedByOperator.class);
         assertThat(safety.trySend(2000)).isFalse();
+    }
+
+    @Test
+    void theWaitAfterAnOperatorsWordGoesOnAtTheNextLeaderOnlyIfThatHasTheWord() {
+        CallSafety first = firstSentAtZero(BOUNDED, Kind.PAYOUT);
+        first.onSent(NO_ANSWER, 0);
+        first.failByOperator();
+        Briefing.Note note = first.note(new OperationRef(Kind.PAYOUT, "seller", "p", 1), false, 20_000);
+
+        for (boolean hasWord : new boolean[] {true, false}) {
+            var use = new KeyUse(CallSafety.Origin.EARLIER_LEADER, 0, 20_000);
+            var next = new CallSafety(BOUNDED, Kind.PAYOUT, true, use, 3_600_000);
+            if (hasWord) {
+                next.failByOperator();
+            }
+            next.adopt(note, 20_000);
+
+            assertThat(next.onLookedUp(NOT_FOUND, 31_000, 31_000, 31_000)).isNull();
+            assertThat(next.onLookedUp(NOT_FOUND, 34_000, 34_000, 34_000))
+                    .isEqualTo(hasWord ? Outcome.Result.DECLINED : null);
+        }
     }
 
     @ParameterizedTest
