@@ -123,19 +123,24 @@ class ReleasedClusterTest {
                 .isEmpty();
     }
 
-    /** A later release may add fields, and a feed may go on. */
+    /** A later release may add fields and empty accounts, and a feed may go on. */
     private static Stream<String> differences(String where, JsonNode old, JsonNode now) {
         if (old.isObject()) {
             return old.propertyNames().stream()
                     .filter(name -> !name.equals("next") && !name.equals("more"))
                     .flatMap(name -> differences(where + '/' + name, old.path(name), now.path(name)));
         }
-        if (old.isArray() && now.isArray() && old.size() == now.size()) {
+        if (old.isArray() && now.isArray() && old.size() <= now.size() && now.valueStream().skip(old.size()).allMatch(ReleasedClusterTest::isEmptyAccount)) {
             return IntStream.range(0, old.size())
                     .boxed()
                     .flatMap(index -> differences(where + '/' + index, old.path(index), now.path(index)));
         }
         return old.equals(now) ? Stream.empty() : Stream.of(where + " was " + old + ", and is " + now);
+    }
+
+    private static boolean isEmptyAccount(JsonNode row) {
+        return row.has("account") && row.has("debits")
+                && row.valueStream().filter(JsonNode::isNumber).allMatch(amount -> amount.asLong() == 0);
     }
 
     private void assertKeysAndEvictionAreKept() {
