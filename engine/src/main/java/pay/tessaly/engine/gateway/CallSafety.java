@@ -209,7 +209,9 @@ final class CallSafety {
     /** See {@link Briefing}. The proof leaves this leader the time to get a canary. */
     void adopt(Briefing.Note note, long nowMs) {
         Outcome.Result ending = note.ending();
-        if ((use.hasSentCopy() && !note.copies().rulesOutAll()) || (isFailedByOperator() && !canPayTwice) || (state instanceof GivenUp && ending() != ending)) {
+        if ((use.hasSentCopy() && !note.copies().rulesOutAll())
+                || (isFailedByOperator() && !canPayTwice)
+                || (state instanceof GivenUp && ending() != ending)) {
             return;
         }
         use.hear(note.copies(), nowMs);

@@ -181,8 +181,8 @@ class CallSafetyTest {
             }
             next.adopt(note, 20_000);
 
-            assertThat(next.onLookedUp(NOT_FOUND, 31_000, 31_000, 31_000)).isNull();
-            assertThat(next.onLookedUp(NOT_FOUND, 34_000, 34_000, 34_000))
+            assertThat(next.onLookedUp(NOT_FOUND, 34_000, 34_000, 34_000)).isNull();
+            assertThat(next.onLookedUp(NOT_FOUND, 35_000, 35_000, 35_000))
                     .isEqualTo(hasWord ? Outcome.Result.DECLINED : null);
         }
     }

@@ -130,7 +130,10 @@ class ReleasedClusterTest {
                     .filter(name -> !name.equals("next") && !name.equals("more"))
                     .flatMap(name -> differences(where + '/' + name, old.path(name), now.path(name)));
         }
-        if (old.isArray() && now.isArray() && old.size() <= now.size() && now.valueStream().skip(old.size()).allMatch(ReleasedClusterTest::isEmptyAccount)) {
+        if (old.isArray()
+                && now.isArray()
+                && old.size() <= now.size()
+                && now.valueStream().skip(old.size()).allMatch(ReleasedClusterTest::isEmptyAccount)) {
             return IntStream.range(0, old.size())
                     .boxed()
                     .flatMap(index -> differences(where + '/' + index, old.path(index), now.path(index)));
@@ -139,7 +142,8 @@ class ReleasedClusterTest {
     }
 
     private static boolean isEmptyAccount(JsonNode row) {
-        return row.has("account") && row.has("debits")
+        return row.has("account")
+                && row.has("debits")
                 && row.valueStream().filter(JsonNode::isNumber).allMatch(amount -> amount.asLong() == 0);
     }
 
