@@ -75,7 +75,7 @@ final class Replica {
         disposal = new Disposal(reactor, shared.node(), store.log());
         backoff = new CopyBackoff(reactor, id);
         evictor = new Evictor(reactor, id, store);
-        rivalry = new Rivalry(reactor.loop(), shared.node(), id);
+        rivalry = new Rivalry(reactor, shared.node(), id);
         nextImportMs = reactor.loop().nowMs();
         nextScrubMs = nextImportMs;
         heir = new Heir(reactor, store, this::onLastHostAnswered);
