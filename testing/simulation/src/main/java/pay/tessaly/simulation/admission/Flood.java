@@ -16,6 +16,10 @@ import pay.tessaly.simulation.world.World;
  */
 public record Flood(World world) implements Scenario {
     private static final int ORDERS = 900;
+
+    /** A shard's leader gives it a whole reactor's pace once clients call it directly, and so has room for 2,100. */
+    private static final int ORDERS_AT_THE_LEADER = 2400;
+
     private static final String ORDER = """
             {"shopper": "u1", "currency": "USD", "payment_method": "tok_1", "legs": [{"seller": "s1", "amount": 100}]}""";
 
@@ -23,16 +27,16 @@ public record Flood(World world) implements Scenario {
     public void inspect() {
         var placement = world.placement().orElseThrow();
         int shard = placement.owner(ShardKinds.CHECKOUT, "c0").id();
-        List<String> targets = IntStream.iterate(0, number -> number + 1)
-                .filter(number ->
-                        placement.owner(ShardKinds.CHECKOUT, "c" + number).id() == shard)
-                .limit(ORDERS)
-                .mapToObj(number -> "/v1/checkouts/c" + number)
-                .toList();
-        String earlier = targets.getFirst();
+        String earlier = "/v1/checkouts/c0";
         String createdAt = world.client().await("PUT", earlier, ORDER).text("created_at");
 
         Machine machine = world.anyMachine();
+        List<String> targets = IntStream.iterate(0, number -> number + 1)
+                .filter(number ->
+                        placement.owner(ShardKinds.CHECKOUT, "c" + number).id() == shard)
+                .limit(machine.leads(shard) ? ORDERS_AT_THE_LEADER : ORDERS)
+                .mapToObj(number -> "/v1/checkouts/c" + number)
+                .toList();
         List<Reply> writes = new ArrayList<>();
         List<Reply> reads = new ArrayList<>();
         for (String target : targets.reversed()) {
@@ -40,7 +44,7 @@ public record Flood(World world) implements Scenario {
             world.client().call(machine, "GET", earlier, "", reads::add);
         }
         Violation.unless(
-                world.time().passUntil(() -> writes.size() + reads.size() == 2 * ORDERS, 60_000),
+                world.time().passUntil(() -> writes.size() + reads.size() == 2 * targets.size(), 60_000),
                 "answers are missing");
         reads.forEach(read -> Violation.unless(read.isSuccess(), "a read failed in the flood: %s", read));
         List<Reply> refused =
