@@ -52,6 +52,20 @@ a Stripe sandbox against it, and skipped 51 whose objects or calls it lacks. 61 
 parameter that Stripe has since removed, and one because it lists older transfers. The fake lacks two refusals: a
 transfer group that is too large, and a payment method that is used a second time.
 
+## Workloads
+
+Each ran once on three nodes beside other work, with `./tpay bench FILE --stripe`, and with the fake's fees at 0.
+
+| File | Checkouts a second | Result |
+| --- | --- | --- |
+| `smoke.json` | 15 | Passed |
+| `faults.json` | 15 | Failed. No money moved twice, but 3 refunds and 2 payouts stayed pending |
+| `marketplace.json` | 15 | Failed. No money moved twice and the ledger matched, but 9 were late or pending. Three more promises broke, on orders that each had such a refund as far as the report lists them |
+| `smoke.json`, unlimited | 2,000 | The audit was clean, but only 29% completed in time, on a machine that was overloaded |
+
+These workloads store 500s that never complete, and have no operator. That should be what the pending ones wait for, but
+we didn't trace them.
+
 ## What is left
 
 Live keys are refused until these are done.
@@ -59,6 +73,8 @@ Live keys are refused until these are done.
 - Someone who wrote none of it must read the connector against Stripe's documents. Unchecked guesses: that
   `allowed_payment_method_types` suits a confirmation without `return_url`, that a replayed 500 has its header, and that
   the balance lists every settlement currency.
+- `faults.json`, `marketplace.json` and `brownout.json` must pass, at both rates. The load generator needs an operator for
+  that, and its audit must learn fees.
 - Payout runs don't go by Stripe's available balance, so a run's payout of pending money fails and must be run again.
 - A void's reason isn't stored at Stripe, and a void that lost to the capture leaves no trace. A restore that has lost such
   an order may give it another reason, or complete it.

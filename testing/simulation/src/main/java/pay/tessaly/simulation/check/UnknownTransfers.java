@@ -179,7 +179,10 @@ public final class UnknownTransfers implements CardGateway.Exchanges {
     /** The record names no attempt, so an earlier attempt's reversal is told apart by its time. */
     private boolean hasMadeSomething(String reference) {
         long sentUs = firstSentUs.getOrDefault(reference, Long.MAX_VALUE);
-        return gateway.operations().stream().anyMatch(each -> each.createdUs() >= sentUs && isOf(reference, each));
+        return gateway.operations().stream()
+                // Stripe keeps no object for a refusal, so only its staff can tell of one whose answer was lost.
+                .filter(each -> !gateway.playsProvider() || each.status() != OperationStatus.DECLINED)
+                .anyMatch(each -> each.createdUs() >= sentUs && isOf(reference, each));
     }
 
     private static boolean isOf(String reference, OperationRecord operation) {
