@@ -19,7 +19,33 @@ A profile of 0.6.0 on three two-core nodes, overloaded at 25,000 a second, gave 
 
 Only the chosen options were built.
 
-## Measured
+## The result
+
+**The goal of 37,500 a second on six cores is missed, and 25,000 still doesn't pass.** The threads move work, and save little of it.
+
+`sale.json`, cut to 45 s and measured from second 30, ran on an AMD EPYC with 32 vCPUs. Two clusters of six cores ran at a time, one at each rate. The builds ran in turn, each with its own tools, so only the newer one's clients
+called each checkout's owner. It also has the rest of that day's work, and so short a run seals no history. Every checkout was accepted, and every audit was clean.
+
+| Build | The CPUs waited for the host | At 25,000: added p50 / p99, ms | CPU, us | At 10,000: added p50 / p99 | CPU |
+| --- | --- | --- | --- | --- | --- |
+| 0.6.0 | 319 s | 180 / **835** | 251 | 48 / **107** | 445 |
+| 8cf02737 | 109 s | 68 / **144** | 240 | 30 / 59 | 402 |
+| 0.6.0 | 233 s | 211 / **519** | 240 | 85 / **225** | 413 |
+| 8cf02737 | 258 s | 138 / **322** | 238 | 59 / **121** | 380 |
+| 0.6.0 | 2 s | 50 / **133** | 247 | 21 / 38 | 437 |
+| 8cf02737 | 1 s | 59 / **133** | 236 | 25 / 41 | 385 |
+
+On the one quiet pair the tails are equal, and the median is 4 to 8 ms longer, probably for the tick that is lost between a front and a shard reactor. The new build did better in both noisy pairs, but only the second had like noise.
+
+These ran once each on a shared machine, side by side with 0.6.0, on six cores:
+
+| | 0.6.0 | New |
+| --- | --- | --- |
+| `sale-quiet.json` at 100: cores a node, and peak memory in MiB | 0.45; 2,503 | 0.40; 2,526 |
+| A crash at 7,000: the slowest write, ms | 159 | 203 |
+| Added p50 / p99 while that node is down, ms | 43 / 113 | 70 / 133 |
+
+## The steps
 
 These are `sale.json` cut to 55 s, measured from second 35, on three two-core nodes of an Intel Xeon. **The machine's other cores ran tests, and its speed moved by a fifth.** Each row is one profiled run, and all audits were clean.
 
@@ -44,8 +70,12 @@ One run at 18,000, with fronts and loans, changed the tick every 12 s. CPU is a 
 | 4, 4, half a tick ahead, and gathering until three ticks late | 155 | 49 / 100 |
 | 3, 3, and `TCP_QUICKACK` off on busy gateway connections | 163 | 101 / 213 |
 
+A second run gave the tick of 4 ms, and a front 1 ms ahead at 3 ms, three turns each against the plain tick. The means were 81, 111 and 94 ms; 102, 100 and 111; and 78, 86 and 96. So the tick stays as it was.
+
 ## Wrong guesses, and what failed
 
+- Over HTTP/1.1 at 2,500 a second, one run collapsed to 14 s at p99, while 0.6.0 beside it added 0.6 s. We read that as a storm of dials on the one front, so a client now dials 16 at a time.
+  **That cause is unconfirmed.** The two runs' tools shared four cores, and alone at 3,000 the build passed without the change, with 37 ms.
 - We expected delayed acknowledgements to spare a segment for each read from the gateway. The count of segments didn't move.
 - The first loans made the reactor wait for the background thread whenever a follower reached its limit. It now waits only at twice the limit.
 - The simulation's fence took a call's start and its leaving for one moment, and failed about one seed in a hundred. A call may now wait for its front, as it always could for a connection.
