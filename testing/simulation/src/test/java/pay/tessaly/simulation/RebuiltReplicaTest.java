@@ -2,7 +2,9 @@ package pay.tessaly.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.simulation.fault.Probe;
@@ -49,6 +51,13 @@ class RebuiltReplicaTest {
 
     @Test
     void damageThatThePeersHaveNotFoundIsNotCopied() {
+        Map<String, byte[]> intact = new HashMap<>();
+        sealed.forEach(name -> intact.put(name, world.machine("n1").disk().read(SEGMENTS + name)));
+        // A replica seals only as far as its own checkpoint, so this one may hold the newest of those records unsealed.
+        List<String> sealedByOther = world.machine("n2").disk().list("shards/1/segments").stream()
+                .filter(intact::containsKey)
+                .toList();
+        assertThat(sealedByOther).hasSizeGreaterThan(10);
         for (int peer = 1; peer <= 2; peer++) {
             Machine damaged = world.machine("n" + peer);
             assertThat(damaged.disk().damage(SEGMENTS + sealed.get(3 * peer), 100, new byte[20]))
@@ -61,11 +70,16 @@ class RebuiltReplicaTest {
         Machine empty = rebuild();
         time.passMs(20_000);
 
-        assertThat(sealed)
-                .allSatisfy(name -> assertThat(world.machines())
-                        .map(machine -> machine.disk().read(SEGMENTS + name))
-                        .containsOnly(empty.disk().read(SEGMENTS + name)));
-        assertKnowsEveryId(empty);
+        assertHolds(empty, sealed, intact);
+        assertHolds(world.machine("n1"), sealed, intact);
+        assertHolds(world.machine("n2"), sealedByOther, intact);
+        world.machines().forEach(this::assertKnowsEveryId);
+    }
+
+    private static void assertHolds(Machine machine, List<String> names, Map<String, byte[]> intact) {
+        assertThat(names)
+                .allSatisfy(
+                        name -> assertThat(machine.disk().read(SEGMENTS + name)).isEqualTo(intact.get(name)));
     }
 
     private Machine rebuild() {
