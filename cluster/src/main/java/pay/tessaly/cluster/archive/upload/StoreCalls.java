@@ -169,6 +169,9 @@ public final class StoreCalls {
                     }));
             ObjectStore.then(sent, loop, this::succeed, failure -> {
                 noteFailure(String.valueOf(failure.getMessage()));
+                // An error is no sign of slowness. Else a try that hangs as an outage ends would be waited for long
+                // after it.
+                patienceMs = FIRST_PATIENCE_MS;
                 repeatAfter(Backoff.pauseMs(loop.nowMs() - startedMs, loop.random()), number);
             });
             repeatAfter(patienceMs + transferMs, number);
