@@ -25,3 +25,6 @@ A leader that is stuck on its own disk still steps down. A pause between the bac
 A backup now waits up to 2 s for leaders, and none of those seeds fails. A new leader whose election happened to be quick can still step down before its first commit, since it asks for no renewal until then.
 
 **Test.** `SlowCommitsTest` keeps the old limits over 31 seeds. The suite `false-alarms` counts the elections, and finds the planted bug `slow-followers-depose`.
+
+**At a second for each sync,** three tries began no backup in 3 of 40 seeds, once other changes had shifted them, against 1 of 40 before. In the one that we traced, the directory had no leader for 13 s after a hand-over,
+and the tries were used up in 6 s. A try now waits up to 5 s for leaders, and 1 of 40 seeds still fails. We didn't find out why that election took so long.

@@ -38,7 +38,9 @@ import pay.tessaly.http.Response;
 public final class BackupRoutes {
     private static final Logger LOG = LoggerFactory.getLogger(BackupRoutes.class);
 
-    private static final long ELECTION_MS = 2000;
+    /** Where a sync takes a second, an election with one split vote takes this long. */
+    private static final long ELECTION_MS = 5000;
+
     private static final long LOOK_EVERY_MS = 100;
 
     public static final List<Route> ALL = List.of(
