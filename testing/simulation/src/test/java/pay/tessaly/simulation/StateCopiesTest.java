@@ -89,14 +89,14 @@ class StateCopiesTest {
             time.passMs(100);
         }
         heal.run();
-        for (int waitedMs = 0; behind.inspect(1) != null; waitedMs++) {
-            assertThat(waitedMs).isLessThan(5000);
-            time.passMs(1);
-        }
-
+        // The whole restart can lie within one step of the test's time, so a task on the timeline watches for it.
+        boolean[] hasRestarted = {false};
+        time.repeat(1, () -> !hasRestarted[0], () -> hasRestarted[0] |= behind.inspect(1) == null);
         small.wires()
                 .censorWith((_, to, packet) -> Censor.without(
-                        packet, each -> to == behind && each.type() == Message.Type.PEER && each.target() == 1));
+                        packet,
+                        each -> hasRestarted[0] && to == behind && each.type() == Message.Type.PEER && each.target() == 1));
+        assertThat(time.passUntil(() -> hasRestarted[0], 5000)).isTrue();
         time.passMs(500);
 
         assertThat(behind.node().view().liveLeader(1)).isEqualTo(Shard.NO_REPLICA_ID);
