@@ -7,7 +7,9 @@ import java.util.ArrayDeque;
  * which is then one slice, however many shards are writing, replaying or being copied.
  */
 final class SyncTurns {
-    private static final int SLICES_PER_LOG_SEGMENT = 4;
+    /** With four, the syncs of a restarted node's replay held up each commit on a shared device until new work was refused. */
+    private static final int SLICES_PER_LOG_SEGMENT = 8;
+
     private static final int LEAST_SLICE_BYTES = 4 << 10;
 
     /** The first has the turn. */

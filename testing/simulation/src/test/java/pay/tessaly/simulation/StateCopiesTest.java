@@ -95,7 +95,10 @@ class StateCopiesTest {
         small.wires()
                 .censorWith((_, to, packet) -> Censor.without(
                         packet,
-                        each -> hasRestarted[0] && to == behind && each.type() == Message.Type.PEER && each.target() == 1));
+                        each -> hasRestarted[0]
+                                && to == behind
+                                && each.type() == Message.Type.PEER
+                                && each.target() == 1));
         assertThat(time.passUntil(() -> hasRestarted[0], 5000)).isTrue();
         time.passMs(500);
 
