@@ -49,9 +49,9 @@ final class DelayCheck {
         }
     }
 
-    /** A check that has failed passes only at half the limit, so a delay near the limit moves leaders once. */
+    /** A check that has cost the node its leaders passes only at half the limit, so a delay near the limit moves them once. */
     boolean isWithinLimit(long delayMs) {
-        return delayMs <= (isFailing() ? limitMs / 2 : limitMs);
+        return delayMs <= (isFailing() && health.isImpaired() ? limitMs / 2 : limitMs);
     }
 
     long delayMs() {
