@@ -135,7 +135,7 @@ class PaymentCommandsIT {
         assertThat(tpay(0, "ledger debts")).containsPattern("s-30 +USD +450 +0");
         assertThat(tpay(0, "ledger export --from 2020-01-01 --csv"))
                 .startsWith("posted_at,")
-                .containsPattern("sale,.*,gateway:clearing,.*,\"gateway-1\"\r\n")
+                .containsPattern("sale,.*,gateway:clearing,.*,\"gateway-1\",\r\n")
                 .containsPattern("funds_released,.*,seller:s-30:pending,450,0");
     }
 
