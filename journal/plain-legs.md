@@ -41,6 +41,14 @@ A leg falls back to keys if its sale comes over 15 s after its checkout was plac
 The first two rows are from one audited run of 112,000 checkouts at 2,000 a second, against the figures of [the last change](short-records.md). At that rate the pages and marks are 0.13 of the keys,
 and they don't grow with the rate. The last two are `JournalCostBenchmark FOLDER 6 V0_6` and `V0_7`, side by side on a busy machine, and still with the trail's look-up.
 
+The whole cluster was measured with 795d20f0 and its parent in turn, on `sale-real.json`, three nodes of two cores, `--cold`, and a shared machine:
+
+| | Before | After |
+| --- | --- | --- |
+| Capacity by `--ramp`, one run each | 14,083 | 17,550 |
+| Added p99 at 8,000 a second, ms | 171 and 165 | 133 and 94 |
+| CPU at that rate, µs a checkout | 803 and 796 | 801 and 760 |
+
 **The bytes didn't fall.** Only the index did, by about 110 bytes a checkout. We had meant a release to point to its sale in place of naming it, which saves 16 bytes that no compression can. But the export, `verify` and the
 courier read the history in order, and each would then have made a cold read for every release.
 
