@@ -83,6 +83,19 @@ It also has other changes, of which pending funds without keys shrank the index.
 Segments took 0.58 of their records. So a sealed checkout took about 605 bytes with its index, where 0.6.0 took 1,085. **The aim was 550.** The rebuild is too short to say much about large ones.
 The 2,000 orders that were read lie together, so later reads may have found their blocks cached.
 
+The final form of block (b940526d) ran twice on a shared, busy machine, with `CORES=4`, two checkout shards and one ledger shard, at 10,000 a second. Both runs reached their time limit before the closing `verify` had a verdict, and the first before its rebuild.
+
+| On one node | 1.13 million checkouts | 0.82 million |
+| --- | --- | --- |
+| History before compression, unsealed, segments and index, MB | 1,142, 140, 534, 24 | 821, 167, 352, 17 |
+| A sealed checkout with its index, bytes | 558 | 558 |
+| The first backup | 495 MB in 37 s | 354 MB in 13 s |
+| The second backup, which grew by 137 and 108 MB | Wrote 166 MB in 9.7 s | Wrote 134 MB in 6.6 s |
+| An uncached status read, median | 2.9 ms | 2.1 ms |
+| An empty node has every shard | | After 5.7 s |
+
+**Backups miss the aim of 200 MB a second about tenfold,** and weren't profiled. Each of three streams fetches, compresses and syncs in turn, and much of this history was still unsealed.
+
 ## A cold page of the index
 
 The filters pass about one new id in 400 for each run, and the leader then reads a page. Reader threads would cost a hop even when that page is cached, and the workers run at a low priority.
