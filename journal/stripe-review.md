@@ -15,7 +15,7 @@ in order, worst first.
 
 ## Wrong outcomes and refused requests
 
-### 1. Stripe may refuse every confirmation that has no `return_url` (open)
+### 1. Stripe may refuse every confirmation that has no `return_url` (fixed)
 
 `Intents.confirm` then sends `error_on_requires_action`. If Stripe refuses it, the connector cancels the intent and
 declines the order. The guide's own example is such an order.
@@ -26,7 +26,9 @@ declines the order. The guide's own example is such an order.
 - **The fake** always accepts the flag. `check-stripe` would show the failure at its first check.
 - **Remedy:** leave the flag out. `Intent.isLeftOpen` already cancels an intent that needs an action and has no URL.
 
-### 2. A declined saved card may be followed by a hold on another card (open)
+**Fixed:** The flag is no longer sent.
+
+### 2. A declined saved card may be followed by a hold on another card (fixed)
 
 The connector leaves a declined intent open unless it allowed a challenge, because a decline removes the card. But an
 intent with a customer may fall back on that customer's default source. A held-up second confirmation could then make a
@@ -38,16 +40,22 @@ method, and its intent is confirmed all the same.
 - **The fake** has no default sources.
 - **Remedy:** cancel each declined intent that has a customer, and refuse an empty payment method.
 
+**Fixed:** Both remedies are in place, and an empty method is declined with `payment_method_missing`. Item 13 now applies to
+saved cards too.
+
 ### 3. The guide's third step blocks its fourth (open)
 
 `check-stripe` leaves a scratch cluster's payments in the sandbox. `init` then finds them, answers `earlier_cluster`,
 and advises a restore. The guide doesn't mention `--ignore-earlier-cluster`. This is **verified in our code** only.
 
-### 4. `init` sees only the newest 100 transactions (open)
+### 4. `init` sees only the newest 100 transactions (fixed)
 
 `LogFeed.withNewest` reads one page, while the installation page promises the first and last 10,000 rows. If the account
 has had 100 other transactions since a cluster was lost, `init` founds a new one, which charges each repeated order
 again. This is **verified in our code** only.
+
+**Fixed:** `NewestRows` pages through the newest 10,000 rows. Stripe lists newest first, so a longer history's first rows are
+still not searched.
 
 ### 5. Any refusal of a capture cancels the hold (open)
 
@@ -74,10 +82,12 @@ of at most 30 seconds. Any failure starts the page again, and later windows wait
 stops reconciliation, and so could a page with very many disputes. This is **verified in our code** only. A row whose
 original is missing should be logged without labels, and open a break.
 
-### 8. A fee of the type `adjustment` opens a break (open)
+### 8. A fee of the type `adjustment` opens a break (fixed)
 
 - **Verified:** reports/reporting-categories says that several kinds of fee are adjustments with the category `fee`.
   `Transactions.mainRow` has no case for that category. **The fake** makes no such transaction.
+
+**Fixed:** Such an adjustment is booked as a fee.
 
 ### 9. A returned fee is never booked (open)
 

@@ -43,10 +43,14 @@ record Intent(JsonNode json, JsonNode charge) {
         return is("canceled");
     }
 
-    /** Whether it has failed for us, but a shopper who has its client secret could still make a hold on it. */
+    /**
+     * Whether it has failed for us, but could still get a hold: from a shopper who has its client secret, or from a held-up confirmation
+     * that falls back on its customer's default source.
+     */
     boolean isLeftOpen() {
         return (is("requires_payment_method")
-                        && !Labels.OWN.get(json, CHALLENGEABLE).isEmpty())
+                        && (!Labels.OWN.get(json, CHALLENGEABLE).isEmpty()
+                                || !Api.idIn(json.path("customer")).isEmpty()))
                 || (is("requires_action") && challengeUrl().isEmpty());
     }
 

@@ -24,7 +24,10 @@ record Intents(Api api) {
      * it later, beside the hold of the next key. An intent that is made late is never confirmed, since nobody knows its id.
      */
     void authorize(Order order, Consumer<Operation> then) {
-        if (Amounts.fits(order.amount(), order.currency())) {
+        if (methodOf(order).isEmpty()) {
+            // Stripe could charge the customer's default source instead.
+            then.accept(Operation.refused(order, "payment_method_missing"));
+        } else if (Amounts.fits(order.amount(), order.currency())) {
             make(order, 1, then);
         } else {
             then.accept(Operation.refused(order, "amount_not_whole"));
@@ -64,8 +67,12 @@ record Intents(Api api) {
                 .with("capture_method", "manual")
                 .with("allowed_payment_method_types[]", "card")
                 .with("customer", order.subject().substring(0, Math.max(0, colon)))
-                .with("payment_method", order.subject().substring(colon + 1))
+                .with("payment_method", methodOf(order))
                 .with("transfer_group", Labels.groupOf(References.checkoutOf(order.reference())));
+    }
+
+    private static String methodOf(Order order) {
+        return order.subject().substring(order.subject().indexOf(':') + 1);
     }
 
     private void confirmIfNew(Order order, Intent intent, Consumer<Operation> then) {
@@ -77,9 +84,7 @@ record Intents(Api api) {
     }
 
     private void confirm(Order order, String id, Consumer<Operation> then) {
-        Form form = new Form()
-                .with("return_url", order.returnUrl())
-                .with("error_on_requires_action", order.returnUrl().isEmpty() ? "true" : "");
+        Form form = new Form().with("return_url", order.returnUrl());
         change(id, "confirm", form, (intent, refusal) -> {
             if (intent.is("requires_confirmation")) {
                 // A copy that is held up could still confirm it.

@@ -83,7 +83,8 @@ record Transactions(Api api) {
             case "refund_failure" -> new Transaction.Row(source, "refund_failure", reference, "", currency, net);
             case "transfer_refund", "transfer_cancel", "transfer_failure" ->
                 new Transaction.Row(own, "payout_return", reference, source, currency, net);
-            case "stripe_fee", "stripe_fx_fee", "tax_fee" -> new Transaction.Row(own, "fee", "", "", currency, -net);
+            case "fee", "stripe_fee", "stripe_fx_fee", "tax_fee" ->
+                new Transaction.Row(own, "fee", "", "", currency, -net);
             case "payout", "payout_cancel", "payout_failure", "topup", "topup_reversal" ->
                 new Transaction.Row(own, "bank_transfer", "", "", currency, net);
             default -> null;

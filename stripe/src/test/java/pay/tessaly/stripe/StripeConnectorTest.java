@@ -100,6 +100,34 @@ class StripeConnectorTest {
     }
 
     @Test
+    void aDeclinedSavedCardIsCanceledBeforeItCountsAsDeclined() {
+        String failed = intent(
+                "requires_payment_method", ", 'customer': 'cus_1', 'last_payment_error': {'code': 'expired_card'}");
+        stripe.then(200, intent("requires_confirmation", ""))
+                .then(402, "{'error': {'code': 'expired_card', 'payment_intent': " + failed + "}}")
+                .then(200, intent("canceled", ""));
+        assertThat(stateOf(create("authorization", HOLD, 900, "USD", "cus_1:pm_1")))
+                .isEqualTo(new Operation.Declined("expired_card"));
+        assertThat(stripe.paths().getLast()).isEqualTo("POST /v1/payment_intents/pi_1/cancel");
+    }
+
+    @Test
+    void aCustomerWithoutACardIsNeverSent() {
+        assertThat(stateOf(create("authorization", HOLD, 900, "USD", "cus_1:")))
+                .isEqualTo(new Operation.Declined("payment_method_missing"));
+    }
+
+    @Test
+    void aChallengeWithoutAReturnUrlIsCanceledByTheConnector() {
+        stripe.then(200, intent("requires_confirmation", ""))
+                .then(200, intent("requires_action", ", 'next_action': {'type': 'use_stripe_sdk'}"))
+                .then(200, intent("canceled", ""));
+        assertThat(stateOf(create("authorization", HOLD, 900, "USD", "pm_1")))
+                .isEqualTo(new Operation.Declined("authentication_required"));
+        assertThat(stripe.body(1)).isEqualTo("expand[]=latest_charge");
+    }
+
+    @Test
     void aRefusedCaptureSucceedsIfAnotherCopyBeatsTheCancel() {
         String captured =
                 intent("succeeded", ", 'amount_received': 900, 'latest_charge': {'id': 'ch_1', 'status': 'succeeded'}");
@@ -174,6 +202,7 @@ class StripeConnectorTest {
         adjustment        | dispute          | -1000 |  1500 | txn_1 chargeback shop:c:c1::1 1000, txn_1:fee fee  1500
         adjustment        | dispute_reversal |  1000 | -1500 | txn_1 chargeback_reversal shop:c:c1::1 1000, txn_1:fee stripe_fee_refund  1500
         adjustment        | other_adjustment |    70 |     0 | txn_1 stripe_adjustment  70
+        adjustment        | fee              |   -70 |     0 | txn_1 fee  70
         payout            | payout           |  -700 |     0 | txn_1 bank_transfer  -700
         stripe_fee        | fee              |   -20 |     0 | txn_1 fee  20
         stripe_fee        | fee              |    20 |     0 | txn_1 stripe_stripe_fee  20

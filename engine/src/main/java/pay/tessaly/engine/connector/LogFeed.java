@@ -20,7 +20,7 @@ final class LogFeed {
 
     private final Reactor reactor;
     private final Connector calls;
-    private List<Dated> newest = List.of();
+    private NewestRows newest = new NewestRows();
     private long newestReadMs = Long.MIN_VALUE / 2;
 
     LogFeed(Reactor reactor, Connector calls) {
@@ -30,10 +30,11 @@ final class LogFeed {
 
     void read(Errand errand, Connector.Account account, long afterSeq, int limit, Consumer<Response> then) {
         if (!reactor.view().hasPlacement()) {
-            withNewest(errand, () -> {
-                List<Dated> page = newest.stream().skip(afterSeq).limit(limit).toList();
-                then.accept(answer(errand, afterSeq, page, errand.nowMs() / 1000));
-            });
+            readNewest(
+                    errand,
+                    afterSeq,
+                    limit,
+                    page -> then.accept(answer(errand, afterSeq, page, errand.nowMs() / 1000)));
         } else if (!LogShard.isInUse(reactor.view().newest())) {
             errand.fail(Errand.Failure.NOT_SENT);
         } else {
@@ -55,18 +56,15 @@ final class LogFeed {
     }
 
     /** Before there is a cluster, {@code init} looks in the feed for an earlier one. That would have made the provider's newest transactions. */
-    private void withNewest(Errand errand, Runnable then) {
-        if (reactor.loop().nowMs() - newestReadMs < NEWEST_KEPT_MS) {
-            then.run();
-            return;
-        }
-        calls.transactions(errand, 0, errand.nowMs() / 1000 + 2, "", page -> {
+    private void readNewest(Errand errand, long afterSeq, int limit, Consumer<List<Dated>> then) {
+        // Only a search's first read starts afresh, since a later one would have too many pages to list before its
+        // deadline.
+        if (afterSeq == 0 && reactor.loop().nowMs() - newestReadMs >= NEWEST_KEPT_MS) {
             newestReadMs = reactor.loop().nowMs();
-            newest = page.transactions().reversed().stream()
-                    .flatMap(each -> each.rows().stream().map(row -> new Dated(each.createdS(), row)))
-                    .toList();
-            then.run();
-        });
+            newest = new NewestRows();
+        }
+        long untilS = errand.nowMs() / 1000 + 2;
+        newest.read(afterSeq, limit, (cursor, page) -> calls.transactions(errand, 0, untilS, cursor, page), then);
     }
 
     /** The provider's clock is known only to the second, so the watermark is a second early. */
