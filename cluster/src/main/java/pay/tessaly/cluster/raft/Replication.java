@@ -5,6 +5,7 @@ import io.microraft.model.message.AppendEntriesFailureResponse;
 import io.microraft.model.message.AppendEntriesRequest;
 import io.microraft.model.message.AppendEntriesSuccessResponse;
 import io.microraft.model.message.RaftMessage;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import pay.tessaly.cluster.host.Loop;
@@ -27,6 +28,9 @@ final class Replication {
     private final HeldAcks acks;
     private final Confirmations confirmations;
     private final List<AppendPipeline> pipelines;
+    /** Each follower's, in this term. */
+    private final int[] refusals;
+
     private boolean isTakingAnswer;
 
     Replication(RaftMember member, Loop loop, ShardLog log, Followers followers) {
@@ -36,6 +40,7 @@ final class Replication {
         this.followers = followers;
         kept = new KeptBatches(log.segmentBytes());
         acks = new HeldAcks(log);
+        refusals = new int[member.replicas()];
         confirmations = new Confirmations(member.replicas());
         pipelines =
                 Stream.generate(AppendPipeline::new).limit(member.replicas()).toList();
@@ -44,6 +49,7 @@ final class Replication {
     /** Its term as leader has begun or ended. */
     void reset() {
         acks.reset();
+        Arrays.fill(refusals, 0);
         confirmations.clear();
         pipelines.forEach(AppendPipeline::reset);
     }
@@ -128,7 +134,27 @@ final class Replication {
         if (withheld != null && member.leadsIn(withheld.getTerm())) {
             sendAppend(from, withheld);
         }
+        if (member.leadsIn(response.getTerm()) && member.counts(from) && refusals[from]++ == 0) {
+            sendUncommitted(from);
+        }
         onAnswer(from, response.getTerm(), response.getQuerySequenceNumber());
+    }
+
+    /**
+     * The library steps back one entry a round trip, with empty appends, and no write is served meanwhile. Where rounds overlap, a new
+     * leader's follower may lack many entries. So it is offered all that are uncommitted, in one ordinary append.
+     */
+    private void sendUncommitted(int follower) {
+        if (log.applied().term() < log.term()
+                && log.last().index() - log.applied().index() > Consensus.MAX_LAG_ENTRIES) {
+            // As for an entry that is sent ahead, the library may now never send these itself.
+            member.countOwnCopy();
+            List<LogEntry> entries =
+                    log.unapplied().stream().map(RaftCodec::entry).toList();
+            AppendEntriesRequest all = RaftCodec.append(
+                    member.self(), log.term(), log.applied(), log.applied().index(), entries);
+            transmit(follower, RaftCodec.shortened(all, Consensus.ENTRIES_AN_APPEND, MAX_APPEND_BYTES));
+        }
     }
 
     private void onAnswer(int from, int term, long confirmation) {
