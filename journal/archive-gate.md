@@ -40,6 +40,17 @@ another, as happens beyond 1 MiB, goes the old way. The price is that the log's 
 
 Entries that nobody waits for, such as an authorization's outcome or an acknowledgement, now wait up to 500 ms for an object that somebody does wait for.
 
+**Measured,** with `sale.json` at 1,000 a second, cut to 30 s, and `bench --archive --cold` on 16 cores of an AMD EPYC. The releases ran in turn, and one run
+of 0.6.0 was stopped by the runner's time limit. The two changes weren't measured apart, and no bucket was.
+
+| | Added p50 in the whole run, ms | Added p99 in its second half, ms |
+| --- | --- | --- |
+| 0.6.0 | 41.1; 41.6 | 64; 55 |
+| 448625ad | 28.5; 28.9; 28.9 | 46; 42; 43 |
+
+The aim was 15 ms at p50, so this is a miss. Each of the three waits takes 6 to 8 ms, and all else about 7. Left to try: the 5 ms between two objects of a
+folder, which the single round now makes needless, and the two syncs of each write.
+
 ## A store that is down
 
 - **One rule refuses writes,** in the batcher, after 2 s. It covers repeats, adjustments and the outbox, which admission would have let through to be held.
