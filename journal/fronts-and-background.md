@@ -37,6 +37,19 @@ called each checkout's owner. It also has the rest of that day's work, and so sh
 
 On the one quiet pair the tails are equal, and the median is 4 to 8 ms longer, probably for the tick that is lost between a front and a shard reactor. The new build did better in both noisy pairs, but only the second had like noise.
 
+A second series ran on a quieter host, with both workloads cut to 60 s and played side by side. Every checkout was accepted and every audit was clean, but no run met 100 ms. Again no history was sealed.
+
+| Build | The CPUs waited for the host | `sale.json` at 25,000: added p50 / p99, ms | CPU, us | `sale-real.json` at 18,000: added p50 / p99 | CPU |
+| --- | --- | --- | --- | --- | --- |
+| 0.6.0 | 31 s | 74 / 201 | 255 | 400 / 889 | 368 |
+| 5d688b43 | 1 s | 55 / 158 | 235 | 87 / 199 | 343 |
+| 0.6.0 | 2 s | 53 / 155 | 249 | 162 / 557 | 365 |
+| 5d688b43 | 2 s | 56 / 149 | 235 | 99 / 284 | 344 |
+| 0.6.0 | 7 s | 56 / 160 | 250 | 189 / 573 | 367 |
+| 5d688b43 | 2 s | 63 / 136 | 235 | 109 / 363 | 347 |
+
+So a checkout takes 6% less CPU, and realistic orders wait half as long. The plain sale's wait hasn't clearly changed.
+
 These ran once each on a shared machine, side by side with 0.6.0, on six cores:
 
 | | 0.6.0 | New |
