@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
@@ -19,8 +20,14 @@ import pay.tessaly.cluster.host.StoreException;
 
 /** Calls a store, waits, and repeats a call that fails or hangs. What it gives up on is a {@link RestoreException}. */
 public final class BlockingStore {
-    /** With the two waits below doubling, errors are borne for 51 s, and silence for four minutes after the store last answered any call. */
-    private static final int MAX_TRIES = 9;
+    /** With the wait for each doubling, silence is borne for four minutes after the store last answered any call. */
+    private static final int MAX_SILENCES = 9;
+
+    /** With the pauses below, errors are borne for 51 s. */
+    private static final int MAX_ERRORS = 66;
+
+    /** A pause stops growing at 800 ms, so that a restore goes on soon after an outage ends. */
+    private static final int MAX_PAUSE_DOUBLINGS = 3;
 
     private static final long FIRST_PAUSE_MS = 100;
     private static final long FIRST_LIMIT_MS = 500;
@@ -111,7 +118,7 @@ public final class BlockingStore {
         }
 
         CompletableFuture<T> start() {
-            send(0);
+            send(0, 0);
             return result;
         }
 
@@ -122,7 +129,7 @@ public final class BlockingStore {
                 result.completeExceptionally(new RestoreException(problem));
             } else {
                 answeredBefore = now;
-                foreground.schedule(FIRST_LIMIT_MS << MAX_TRIES, unlessDone(this::giveUpUnlessOthersMove));
+                foreground.schedule(FIRST_LIMIT_MS << MAX_SILENCES, unlessDone(this::giveUpUnlessOthersMove));
             }
         }
 
@@ -133,16 +140,21 @@ public final class BlockingStore {
             return () -> requireNonNull(next.get()).run();
         }
 
-        private void send(int triesBefore) {
+        private void send(int silences, int errors) {
+            int triesBefore = silences + errors;
             if (result.isDone() || !tries.compareAndSet(triesBefore, triesBefore + 1)) {
                 return;
             }
-            if (triesBefore == MAX_TRIES) {
+            if (silences == MAX_SILENCES || errors == MAX_ERRORS) {
                 giveUpUnlessOthersMove();
                 return;
             }
-            Runnable repeat = unlessDone(() -> send(triesBefore + 1));
-            foreground.schedule(FIRST_LIMIT_MS << triesBefore, repeat);
+            AtomicBoolean hasFailed = new AtomicBoolean();
+            foreground.schedule(FIRST_LIMIT_MS << silences, unlessDone(() -> {
+                if (!hasFailed.get()) {
+                    send(silences + 1, errors);
+                }
+            }));
             answeredBefore = answered.get();
             unanswered.incrementAndGet();
             var _ = request.get().whenComplete((value, failure) -> {
@@ -153,7 +165,10 @@ public final class BlockingStore {
                     result.complete(value);
                 } else if (cause instanceof StoreException known && known.kind() == StoreException.Kind.UNAVAILABLE) {
                     problem = String.valueOf(known.getMessage());
-                    foreground.schedule(FIRST_PAUSE_MS << triesBefore, repeat);
+                    hasFailed.set(true);
+                    foreground.schedule(
+                            FIRST_PAUSE_MS << Math.min(errors, MAX_PAUSE_DOUBLINGS),
+                            unlessDone(() -> send(silences, errors + 1)));
                 } else {
                     result.completeExceptionally(cause);
                 }
