@@ -4,7 +4,7 @@
 # Old history that leaves the local disks.
 plant evicted-unread eviction-stories tier/SegmentReader 'Arrays.equals(found.get(), records)' 'records.length > 0'
 plant evicted-before-checkpoint eviction-stories tier/Evictor 'store.afterCheckpoint(() -> evictNext(end, rule))' 'evictNext(end, rule)'
-plant open-hold-evicted eviction-stories checkout/OldRecords 'isHidden.getAsBoolean()' true
+plant open-hold-evicted eviction-stories checkout/OldRecords 'hasLater.test(record.key())' true
 plant refund-encloses-nothing eviction-stories leader/CheckoutLeader 'context.history().enclose(Subjects.of(command));' ''
 plant repeat-encloses-nothing eviction-stories leader/CheckoutLeader 'context.history().enclose(submit.id());' ''
 plant chargeback-encloses-nothing eviction-stories reconcile/CheckoutsRead 'Stream.of(fact.parent().owner())' 'Stream.empty()'

@@ -2,7 +2,6 @@ package pay.tessaly.base;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -48,18 +47,33 @@ public interface ShardHistory {
         }
     }
 
-    /** Says which old records' values may leave the local disks. It is asked on another thread, and so must read no state. */
+    /**
+     * Says which records may leave the local disks. No later command reads one of those, unless the leader has enclosed it. The rule is
+     * a snapshot, which is asked on another thread. A later one allows at least as much.
+     */
     @FunctionalInterface
     interface Evictable {
-        /** @param isHidden whether a later record with its key is known */
-        boolean test(Item record, BooleanSupplier isHidden);
+        /** @param hasLater whether a record with that key follows this one. It says false if it can't tell */
+        boolean test(Item record, Predicate<String> hasLater);
+
+        /** Every record from this position on must stay, since commands scan there. */
+        default long pinnedFrom() {
+            return Long.MAX_VALUE;
+        }
     }
 
     /** Returns the record's position. A later record with the same key hides this one from {@link #find}. */
     long append(int kind, String key, Encodable value);
 
+    /** @throws Evicted if the index points to a record that has yet to be fetched, so that the key may or may not be there */
     @Nullable
     Item find(String key);
+
+    /** Like {@link #find}, among the records from a position on. It reads no earlier one, and so waits for none. */
+    default @Nullable Item find(String key, long since) {
+        Item item = find(key);
+        return item == null || item.position() < since ? null : item;
+    }
 
     /**
      * For a leader's request that is about to {@link #find} this key, and has changed nothing yet.
@@ -68,14 +82,27 @@ public interface ShardHistory {
      */
     void prefetch(String key);
 
-    /** The record at a position that this history gave out. */
+    /**
+     * The record at a position that this history gave out.
+     *
+     * @throws Evicted if it has yet to be fetched
+     */
     Item read(long position);
+
+    /**
+     * Like {@link #read}, but it gives null for a record that has left the disk, and fetches nothing. Replicas differ in what they have
+     * evicted, so a command must do the same for null as for any record that {@link Evictable} lets go.
+     */
+    default @Nullable Item readIfAtHand(long position) {
+        return read(position);
+    }
 
     /**
      * Visits records in order, until the visitor returns false or the history ends.
      *
      * @param from a position that may have come from a client
      * @return false if no record starts at {@code from} and it isn't the end
+     * @throws Evicted when it comes to a segment that has yet to be fetched
      */
     boolean scan(long from, Predicate<Item> visitor);
 

@@ -40,6 +40,16 @@ final class FencedHistory implements ShardHistory {
     }
 
     @Override
+    public @Nullable Item find(String key, long since) {
+        return own().find(key, since);
+    }
+
+    @Override
+    public @Nullable Item readIfAtHand(long position) {
+        return own().readIfAtHand(position);
+    }
+
+    @Override
     public void prefetch(String key) {
         own().prefetch(key);
     }

@@ -70,7 +70,9 @@ public final class ColdTier {
 
     private void outline(long from, byte[] own, ShardHistory.Evictable rule) {
         KeyIndex index = file.get().index();
-        outlines().put(outlines().make(from, own, item -> rule.test(item, () -> index.hasLater(item, this::keyAt))));
+        outlines()
+                .put(outlines()
+                        .make(from, own, item -> rule.test(item, key -> index.hasLater(item, key, this::keyAt))));
     }
 
     /** For a record that is indexed, and has no outline. */

@@ -90,12 +90,28 @@ final class History implements ShardHistory {
 
     @Override
     public @Nullable Item find(String key) {
+        return find(key, candidates);
+    }
+
+    @Override
+    public @Nullable Item find(String key, long since) {
+        Item item = find(key, (_, hash, position) -> position < since ? null : readIfOf(key, hash, position));
+        return item == null || item.position() < since ? null : item;
+    }
+
+    private @Nullable Item find(String key, KeyHash.Records indexed) {
         long hash = stored.index().hashing().of(key);
         Item item = recent.find(key, hash);
         if (item == null && earlier != null) {
             item = earlier.find(key, hash);
         }
-        return item != null ? item : stored.index().find(key, hash, candidates);
+        return item != null ? item : stored.index().find(key, hash, indexed);
+    }
+
+    @Override
+    public @Nullable Item readIfAtHand(long position) {
+        Item item = read(position);
+        return item.local() == null ? null : item;
     }
 
     @Override

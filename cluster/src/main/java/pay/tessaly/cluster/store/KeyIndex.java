@@ -103,10 +103,10 @@ final class KeyIndex {
     }
 
     /** For the worker, which needs no lock. */
-    boolean hasLater(Item item, LongFunction<String> keyAt) {
+    boolean hasLater(Item item, String wanted, LongFunction<String> keyAt) {
         return search(
-                        item.key(),
-                        hashing.of(item.key()),
+                        wanted,
+                        hashing.of(wanted),
                         (key, _, position) -> position > item.position()
                                         && keyAt.apply(position).equals(key)
                                 ? item

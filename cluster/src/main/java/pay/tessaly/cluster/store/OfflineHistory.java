@@ -47,7 +47,7 @@ public final class OfflineHistory implements AutoCloseable {
     /** Keeps only the outline of the segment that comes next. */
     public void evict(long position, byte[] records, ShardHistory.Evictable rule) {
         Outlines outlines = file.outlines();
-        outlines.put(outlines.make(position, records, item -> rule.test(item, () -> false)));
+        outlines.put(outlines.make(position, records, item -> rule.test(item, _ -> false)));
         file.free(outlines.end());
     }
 

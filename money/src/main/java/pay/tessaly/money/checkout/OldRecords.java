@@ -1,7 +1,7 @@
 package pay.tessaly.money.checkout;
 
 import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.saga.Saga;
@@ -27,12 +27,12 @@ public record OldRecords(long nextDueMs, Set<String> beingRefunded) implements S
 
     /** A parked record is done with once it is hidden, or its deadline was taken. A restore, which has no index yet, can tell only the second. */
     @Override
-    public boolean test(ShardHistory.Item record, BooleanSupplier isHidden) {
+    public boolean test(ShardHistory.Item record, Predicate<String> hasLater) {
         return switch (record.kind()) {
             case Stored.CHECKOUT -> !beingRefunded.contains(record.key());
             case Stored.ENDED_LEG, Stored.CHALLENGE_STEP, Stored.RELEASE_EVENT -> true;
             case Stored.PARKED, Stored.NEW_HOLD ->
-                isHidden.getAsBoolean()
+                hasLater.test(record.key())
                         || Checkout.read(record.key(), record.value()).dueMs() < nextDueMs;
             default -> false;
         };

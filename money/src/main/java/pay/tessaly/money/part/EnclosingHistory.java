@@ -108,6 +108,16 @@ public final class EnclosingHistory implements ShardHistory {
     }
 
     @Override
+    public @Nullable Item find(String key, long since) {
+        return history.find(key, since);
+    }
+
+    @Override
+    public @Nullable Item readIfAtHand(long position) {
+        return history.readIfAtHand(position);
+    }
+
+    @Override
     public void prefetch(String key) {
         history.prefetch(key);
     }

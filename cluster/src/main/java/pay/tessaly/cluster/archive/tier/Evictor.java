@@ -80,10 +80,10 @@ public final class Evictor {
     }
 
     private void begin(ShardHistory.@Nullable Evictable rule) {
-        long end = store.history().end();
         if (rule == null) {
             goOn(PAUSE_MS, null);
         } else {
+            long end = Math.min(store.history().end(), rule.pinnedFrom());
             goOn(COMMIT_MS, () -> store.afterCheckpoint(() -> evictNext(end, rule)));
         }
     }
