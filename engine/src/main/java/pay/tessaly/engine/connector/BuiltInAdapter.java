@@ -65,7 +65,7 @@ final class BuiltInAdapter implements HttpGateway.Endpoint {
             if (failure == Failure.KEY_REFUSED) {
                 connector.forget(url, key);
             }
-            then.accept(answerTo(failure));
+            then.accept(answerTo(failure, request));
         });
         Errand beforeAnyCall =
                 errand.failingTo(failure -> errand.fail(failure == Failure.KEY_REFUSED ? failure : Failure.NOT_SENT));
@@ -85,7 +85,16 @@ final class BuiltInAdapter implements HttpGateway.Endpoint {
         });
     }
 
-    private static Response answerTo(Failure failure) {
+    /**
+     * A profile that can't be served yet still has the provider's date. No shard elects a leader until that has confirmed the nodes'
+     * clocks, and the first profile needs a shard, so a new cluster would otherwise wait for good.
+     */
+    private Response answerTo(Failure failure, Request request) {
+        long nowMs = connector.clock().at(reactor.loop().nowMs());
+        if (request.target().equals(StatedProfile.PATH) && nowMs >= 0) {
+            int status = failure == Failure.KEY_REFUSED ? failure.status : 503;
+            return new Response(status, Headers.of("date", HttpDates.format(nowMs)), new byte[0]);
+        }
         return switch (failure) {
             case NOT_SENT -> Response.NOT_SENT;
             case UNKNOWN -> Response.NO_ANSWER;

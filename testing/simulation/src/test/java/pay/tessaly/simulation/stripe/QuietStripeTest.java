@@ -100,6 +100,18 @@ class QuietStripeTest {
                 .containsOnlyOnce(OperationType.REFUND, OperationType.PAYOUT);
     }
 
+    /** No shard elects a leader before the clocks are confirmed, so Stripe's date must not wait for a shard. */
+    @Test
+    void aClusterIsFoundedAlthoughStripeFirstAnswersAfterInit() {
+        var world = new World(time, Shape.small(time).withNodes(3, 0).withReplicas(3, 3));
+        world.gateway().playStripe();
+        world.gateway().setWeather(Weather.parse("{\"drop_request\": 1}"));
+        time.afterMs(3000, () -> world.gateway().setWeather(Weather.INSTANT));
+        world.found();
+        assertThat(put(world, "/v1/checkouts/c?wait=9", ORDER.formatted("USD")).text("status"))
+                .isEqualTo("completed");
+    }
+
     @Test
     void whatStripeCantDoIsRefusedByName() {
         World world = found(2, 86_400_000);
