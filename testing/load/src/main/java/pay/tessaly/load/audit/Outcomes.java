@@ -15,6 +15,7 @@ import pay.tessaly.load.history.Latencies;
 import pay.tessaly.load.history.Reason;
 import pay.tessaly.load.history.Sightings;
 import pay.tessaly.load.history.Status;
+import pay.tessaly.load.trace.TracedWait;
 import pay.tessaly.load.workload.Pass.Window;
 
 /** What became of a part's checkouts, as the audit found it. A share or time with nothing to measure is NaN. */
@@ -168,14 +169,14 @@ public final class Outcomes {
     }
 
     /** For each traced checkout of the window that completed with no fault at the gateway, its time in each hop. */
-    public List<long[]> hopsUs(Window window) {
+    public List<TracedWait> tracedWaits(Window window) {
         return followed()
                 .filter(checkout -> history.isTraced(checkout)
                         && isScheduledIn(window, checkout)
                         && seen.status(checkout) == Status.COMPLETED
                         && !gateway.checkouts.has(checkout, Mark.FAULTED))
                 .mapToObj(checkout -> history.traces()
-                        .hopsUs(
+                        .waitOf(
                                 checkout,
                                 history.plan().scheduledUs(checkout),
                                 seen.seenFinalUs(checkout),

@@ -75,7 +75,7 @@ public record Scoring(
         List<Window> windows =
                 pass().windows().isEmpty() ? List.of(history.plan().workload().headline()) : pass().windows();
         return windows.stream()
-                .map(window -> new HopFigures(window, outcomes.hopsUs(window)))
+                .map(window -> new HopFigures(window, outcomes.tracedWaits(window)))
                 .filter(figures -> figures.checkouts() > 0)
                 .toList();
     }

@@ -13,9 +13,10 @@ record CriticalPath(List<Span> spans) {
      * The time of each {@link Hop}. They add up to the whole wait, less the gateway's own work. It is empty if a span is missing,
      * as after a change of leader.
      */
-    Optional<long[]> hopsUs(long scheduledUs, long seenFinalUs, long gatewayWorkedUs) {
+    Optional<TracedWait> waitOf(long scheduledUs, long seenFinalUs, long gatewayWorkedUs) {
         try {
-            return Optional.of(divide(scheduledUs, seenFinalUs, gatewayWorkedUs));
+            return Optional.of(new TracedWait(
+                    last(named(Name.CHECKOUT)).node(), scheduledUs, divide(scheduledUs, seenFinalUs, gatewayWorkedUs)));
         } catch (NoSuchElementException missing) {
             return Optional.empty();
         }

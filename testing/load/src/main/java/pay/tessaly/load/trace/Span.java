@@ -1,7 +1,7 @@
 package pay.tessaly.load.trace;
 
 /** A node's span. Its times are put on the run's clock only when they are used, since the estimate improves until then. */
-record Span(Name name, long id, long parentId, NodeClock clock, long nodeStartUs, long nodeEndUs) {
+record Span(Name name, long id, long parentId, int node, NodeClock clock, long nodeStartUs, long nodeEndUs) {
     /** The spans that a completed checkout's path is made of. */
     enum Name {
         REQUEST,

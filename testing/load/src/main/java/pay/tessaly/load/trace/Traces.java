@@ -53,6 +53,7 @@ public final class Traces {
                                         span.required("span_id").stringValue()),
                                 HexFormat.fromHexDigitsToLong(
                                         span.required("parent_id").stringValue()),
+                                node,
                                 clock,
                                 span.required("start_us").longValue(),
                                 span.required("end_us").longValue()));
@@ -60,10 +61,10 @@ public final class Traces {
         }
     }
 
-    /** See {@link CriticalPath#hopsUs}. */
-    public synchronized Optional<long[]> hopsUs(
+    /** See {@link CriticalPath#waitOf}. */
+    public synchronized Optional<TracedWait> waitOf(
             int checkout, long scheduledUs, long seenFinalUs, long gatewayWorkedUs) {
         return new CriticalPath(byCheckout.getOrDefault(checkout, List.of()))
-                .hopsUs(scheduledUs, seenFinalUs, gatewayWorkedUs);
+                .waitOf(scheduledUs, seenFinalUs, gatewayWorkedUs);
     }
 }

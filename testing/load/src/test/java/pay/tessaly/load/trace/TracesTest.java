@@ -62,8 +62,9 @@ class TracesTest {
         tell(2, -4000, 2, LEDGER);
         tell(2, -4000, 600, "");
 
-        assertThat(traces.hopsUs(CHECKOUT, 0, 1171, 1000).orElseThrow())
-                .containsExactly(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18);
+        TracedWait wait = traces.waitOf(CHECKOUT, 0, 1171, 1000).orElseThrow();
+        assertThat(wait.leader()).isEqualTo(1);
+        assertThat(wait.hopsUs()).containsExactly(1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17, 18);
         assertThat(traces.nextTarget(1)).endsWith("after=9");
     }
 
@@ -72,6 +73,6 @@ class TracesTest {
         tell(0, 0, 2, FRONT);
         tell(1, 0, 2, LEADER);
 
-        assertThat(traces.hopsUs(CHECKOUT, 0, 1171, 1000)).isEmpty();
+        assertThat(traces.waitOf(CHECKOUT, 0, 1171, 1000)).isEmpty();
     }
 }
