@@ -1,13 +1,14 @@
 # sole-sale-proves-no-switch
 
-**Found by** fresh seeds of `trailing-stories`, 9100007 and 9300008. It is **open** for callers of the API. Nothing is lost.
+**Found by** fresh seeds of `trailing-stories`, 9100007 and 9300008. **Fixed.** Nothing was lost.
 
-**How it shows.** The store is down, and the operator runs `archive trail`. The only sale after that gets 504, until another sale comes or the store returns.
+**How it showed.** The store was down, and the operator ran `archive trail`. The only sale after that got 504, until another sale came or the store returned.
 
-**Cause,** by reading the traces. The sale came within 100 ms of the switch, before its shard's gate had opened. So it doesn't count as [proof of the switch](store-that-missed-the-switch-looks-complete.md).
+**Cause.** The archive's state was `open` as soon as the directory had decided so, but each leader opens its gate at its next tick, up to 100 ms later. A sale in between doesn't count as
+[proof of the switch](store-that-missed-the-switch-looks-complete.md).
 
-`ArchiveTrailingIT` then met it once, after commands had been made to exit sooner: `archive trail` returned about 15 ms after the switch. The command now waits a second before it returns, which narrows the gap and proves nothing.
+**Fix.** Each gate reports that it has opened, and the state stays `opening` until all have.
 
-**Left to try.** Show the state `open` only once every gate has opened.
+**What failed.** At first the command slept for a second before it returned. That hid the gap from `ArchiveTrailingIT`, and left it to callers of the API.
 
-**Test.** `RareSeedsTest.aSoleSaleJustAfterASwitchIsConfirmed` is expected to fail.
+**Test.** `MissedSwitchTest.aSoleSaleRightAfterTheSwitchIsEnough`, and `RareSeedsTest.aSoleSaleJustAfterASwitchIsConfirmed`.

@@ -11,9 +11,6 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "archive", description = "Turn on the archive, from which a restore loses nothing that was confirmed.")
 public final class ArchiveCommand extends RemoteCommand {
-    /** Leaders open their gates a moment after the switch, and a sale before that doesn't prove it to a store that is down. */
-    private static final long GATES_OPEN_WITHIN_MS = 1000;
-
     @Command(
             name = "enable",
             description = {
@@ -49,7 +46,6 @@ public final class ArchiveCommand extends RemoteCommand {
             })
     int trail() throws InterruptedException {
         ArchiveReport report = enabling().setWaiting(false);
-        Thread.sleep(GATES_OPEN_WITHIN_MS);
         System.err.println(
                 "From now on a restore loses what the store lacks: a few seconds, or everything since it failed if it is down.\n"
                         + "While it is down, answers wait until the first new sale shows in the settlement feed.");

@@ -7,6 +7,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.archive.upload.Uplink;
 import pay.tessaly.cluster.placement.ArchiveMove;
 import pay.tessaly.cluster.placement.ArchiveSetting;
@@ -42,7 +43,7 @@ public record ArchiveStatus(
         List<Uplink.Progress> shards =
                 current.stream().flatMap(report -> report.shards().stream()).toList();
         Predicate<Uplink.Progress> isThere = shard -> setting.stage() == ArchiveSetting.Stage.OPENING
-                || (setting.stage().waits() ? shard.isCovered() : shard.hasBase());
+                || (setting.stage().waits() ? shard.isSettled() : shard.hasBase());
         Set<Integer> there =
                 shards.stream().filter(isThere).map(Uplink.Progress::shard).collect(Collectors.toSet());
         Set<String> following = current.stream().map(NodeReports.Report::node).collect(Collectors.toSet());
@@ -52,8 +53,10 @@ public record ArchiveStatus(
                 .forEach(report -> problems.put(report.node(), report.problem()));
         return new ArchiveStatus(
                 setting,
-                Objects.requireNonNullElse(ArchiveMove.upcoming(placement), setting)
-                        .stage(),
+                isStillOpening(placement, setting, reports)
+                        ? ArchiveSetting.Stage.OPENING
+                        : Objects.requireNonNullElse(ArchiveMove.upcoming(placement), setting)
+                                .stage(),
                 current.stream().mapToLong(NodeReports.Report::lagMs).reduce(0, Math::max),
                 shards.stream()
                         .filter(shard -> !shard.hasBase())
@@ -69,6 +72,19 @@ public record ArchiveStatus(
                         .filter(name -> !following.contains(name))
                         .toList(),
                 problems);
+    }
+
+    /**
+     * A sale that reaches a gate before it opens proves nothing to a store that is down, and gets no answer until another sale does.
+     * So the operator hears of the switch only once every leader has made it. Nodes of 0.6 don't report that.
+     */
+    private static boolean isStillOpening(Placement placement, ArchiveSetting setting, NodeReports reports) {
+        return setting.stage() == ArchiveSetting.Stage.OPEN
+                && placement.featureLevel().atLeast(FeatureLevel.V0_7)
+                && reports.all().stream()
+                        .anyMatch(report -> report.shards().stream()
+                                .anyMatch(shard ->
+                                        !shard.isSettled() || !report.setting().equals(setting.value())));
     }
 
     /** Whether the next stage may start. The gates shut only on a store that payments could wait for. */

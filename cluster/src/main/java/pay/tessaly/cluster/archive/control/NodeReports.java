@@ -54,7 +54,7 @@ record NodeReports(List<Report> all) implements Encodable {
     private static void writeProgress(Uplink.Progress progress, Encoder out) {
         out.number(progress.shard())
                 .flag(progress.hasBase())
-                .flag(progress.isCovered())
+                .flag(progress.isSettled())
                 .number(progress.lagMs())
                 .number(progress.historyLeft())
                 .number(progress.evicted());

@@ -119,7 +119,7 @@ public final class ArchiveGate implements Gate {
                     new Uplink.Progress(
                             shard,
                             archived != Uploader.NOTHING,
-                            isShut && hasPassed(NO_ENTRY),
+                            stage == Stage.OPEN || (isShut && hasPassed(NO_ENTRY)),
                             lagMs(),
                             current == null ? 0 : current.historyLeft(),
                             store.cold().end() - ShardFiles.START));

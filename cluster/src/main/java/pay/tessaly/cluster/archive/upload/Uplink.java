@@ -39,11 +39,11 @@ public final class Uplink {
      * How far the archive is with a shard that this node leads.
      *
      * @param hasBase whether the store has a base of this term as leader, and so the history below it
-     * @param isCovered whether it has all that left the shard before its gate was shut
+     * @param isSettled whether its gate has done what the stage asks. A shut gate has once the store has all that left the shard before
      * @param historyLeft the bytes of history that lie in no segment yet
      * @param evicted the bytes of history of which this replica has only outlines
      */
-    public record Progress(int shard, boolean hasBase, boolean isCovered, long lagMs, long historyLeft, long evicted) {}
+    public record Progress(int shard, boolean hasBase, boolean isSettled, long lagMs, long historyLeft, long evicted) {}
 
     final Executor worker;
     final Lease lease;

@@ -44,9 +44,8 @@ class RareSeedsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "sole-sale-proves-no-switch", withExceptions = AssertionError.class)
     void aSoleSaleJustAfterASwitchIsConfirmed() {
-        expectToPass("trailing-stories", 9_300_008, "second?wait=9 got no answer");
+        expectFixed("trailing-stories", 9_300_008, "second?wait=9 got no answer");
     }
 
     private static void expectFixed(String name, long seed, String symptom) {

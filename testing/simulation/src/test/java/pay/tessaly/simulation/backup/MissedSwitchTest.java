@@ -77,6 +77,19 @@ class MissedSwitchTest extends ArchivedShop {
         assertThat(operator.tryToPromote().text("stage")).isEqualTo("replaying");
     }
 
+    @Test
+    void aSoleSaleRightAfterTheSwitchIsEnough() {
+        shop.call("PUT", Enabling.PATH, Enabling.waiting(false));
+        long deadlineMs = time.nowMs() + 60_000;
+        while (!status().path("state").asString().equals("open")) {
+            assertThat(time.nowMs()).isLessThan(deadlineMs);
+            time.passMs(1);
+        }
+        sell(1);
+
+        assertThat(placeHold().status()).isEqualTo(200);
+    }
+
     /** The store has it at its first attempt, whose captures may leave unrecorded. */
     @Test
     void theCaptureOfAStoredOrderThatWasRetriedShowsNothing() {
