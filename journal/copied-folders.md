@@ -17,7 +17,7 @@ It also found a hole in the rule of 0.6.0: with three of five disks emptied, a l
 | --- | --- |
 | Inode and change time of a file | Not built. `chown -R` changes that time, and Kubernetes runs it for `fsGroup`. A restart of all pods could then halt every shard |
 | **Inode and time of creation** | Chosen. `cp -a` and `tar` change them, and a new name or new permissions don't. Writing over a file keeps both, so the seal is a new file every second |
-| **A random id for the folder, beside its claim** | Built as well. It tells no copy, which has the same id, but it tells a folder that returns after another has held its place: see below |
+| **A random id for the folder, beside its claim** | Built as well. It tells a folder that returns after another has held its place: see below. [A copy chooses a new one](bugs/original-returns-after-its-copy.md) |
 | One file name for the seal | A power cut between the seal and its record doubts a sound folder. It is the planted bug `seal-replaced-in-place`. Two names take turns |
 
 **A folder that returns.** We first left the id out, guessing that peers' memory of log positions covered this. It doesn't: a node announces its position only

@@ -59,6 +59,9 @@ final class Admission implements RestartGuard.Sources {
                 shardId,
                 shared.lossConsent().forcedStart(),
                 () -> !isRetired && !guard.hasReachedFloor());
+        if (shared.folder().stateOf(shardId) == FolderState.COPY) {
+            claim.dropFolderId();
+        }
         probes = new Probes(reactor.loop(), peers, replicaId, shard.replicas());
         referee = new Referee(reactor, shared.lineage(), shardId, seat, guard, probes, archive::applies);
         LogPosition accepted = shared.lossConsent().take(shardId);

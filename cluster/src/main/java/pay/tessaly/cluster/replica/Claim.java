@@ -81,6 +81,13 @@ final class Claim {
         return log.holder(replicaId).folder();
     }
 
+    /** A copy has its original's id. If it kept that, the original could return undoubted and lose what the copy helped to commit. */
+    void dropFolderId() {
+        if (log.holder(replicaId).folder() != 0) {
+            log.setHolder(replicaId, Holder.UNKNOWN);
+        }
+    }
+
     /** The log has reached its floor, so it has whatever an earlier holder of the slot helped to commit. */
     void onFloorReached() {
         if (holds() && folder() != 0) {

@@ -98,17 +98,22 @@ public final class CopiedFolders implements Scenario {
     }
 
     /**
-     * A folder is set aside, and an empty one takes its place and helps to commit a write. The peers that survive stopped before the
-     * empty one had caught up, so they remember only its claim. The first folder then returns with its seal whole.
+     * A folder is set aside, and an empty one or its own copy takes its place and helps to commit a write. The peers that survive
+     * stopped before that one had caught up, so they remember only its claim. The first folder then returns with its seal whole.
      */
     private void aFolderReturns() {
         Machine swapped = all.getFirst();
         MemoryDisk setAside = swapped.disk();
         List<Machine> survivors = all.subList(1, majority);
-        swapped.wipe();
+        swapped.kill();
+        if (time.chance(0.5)) {
+            swapped.wipe();
+        } else {
+            swapped.replaceDisk(setAside.copyFiles());
+        }
         swapped.start();
         Violation.unless(
-                time.passUntil(() -> takesPart(swapped), READY_MS), "the empty folder never joined: %s", world);
+                time.passUntil(() -> takesPart(swapped), READY_MS), "the new folder never joined: %s", world);
         survivors.forEach(Machine::kill);
         Violation.unless(
                 world.client()
