@@ -6,6 +6,7 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.money.reconcile.Movement;
 
 /**
  * Looks for any cluster's payment in a gateway's settlement feed. A feed may have billions of rows, so it reads only the first and
@@ -23,7 +24,7 @@ public final class EarlierPayments {
 
     /**
      * @param cluster the name in the payment that was found, or empty
-     * @param isWhole false if the feed couldn't be read
+     * @param isWhole false if the feed, or the reference of one of its rows, couldn't be read
      */
     public record Finding(String cluster, boolean isWhole) {}
 
@@ -31,6 +32,7 @@ public final class EarlierPayments {
     private final Loop loop;
     private final CompletableFuture<Finding> finding = new CompletableFuture<>();
     private int pagesRead;
+    private boolean hasUnreadRow;
 
     private EarlierPayments(Settlements feed, Loop loop) {
         this.feed = feed;
@@ -69,7 +71,7 @@ public final class EarlierPayments {
     }
 
     private void findNone() {
-        finding.complete(new Finding("", true));
+        finding.complete(new Finding("", !hasUnreadRow));
     }
 
     /** @param then is given the number of rows, unless one of them is a cluster's */
@@ -107,7 +109,9 @@ public final class EarlierPayments {
         int rows = 0;
         try {
             for (; page.hasNext(); rows++) {
-                String cluster = References.clusterOf(page.next().reference());
+                Settlements.Row row = page.next();
+                hasUnreadRow |= hidesReference(row);
+                String cluster = References.clusterOf(row.reference());
                 if (!cluster.isEmpty()) {
                     finding.complete(new Finding(cluster, true));
                 }
@@ -116,5 +120,10 @@ public final class EarlierPayments {
             return null;
         }
         return finding.isDone() ? null : rows;
+    }
+
+    /** A row that is cut short or garbled may be a cluster's payment. */
+    private static boolean hidesReference(Settlements.Row row) {
+        return row.type() == Movement.Type.UNKNOWN && !row.isOfForeignType() && row.reference().isEmpty();
     }
 }

@@ -92,6 +92,19 @@ class EarlierClusterTest {
         assertRefused(init(""), lost);
     }
 
+    @Test
+    void norDoesOneWhoseRowIsCutShort() {
+        world.gateway().intercept(request -> {
+            Response whole = isFeed(request) ? page(request, 1, 1) : null;
+            return whole == null
+                    ? null
+                    : new Response(200, whole.headers(), whole.bodyText().replaceAll("k3x9.*\n", "k3").getBytes(UTF_8));
+        });
+        startEmpty();
+
+        assertThat(init("").text("code")).isEqualTo("unreadable_feed");
+    }
+
     private static boolean isFeed(Request request) {
         return request.target().startsWith("/v1/settlements");
     }
