@@ -124,6 +124,8 @@ public final class EarlierPayments {
 
     /** A row that is cut short or garbled may be a cluster's payment. */
     private static boolean hidesReference(Settlements.Row row) {
-        return row.type() == Movement.Type.UNKNOWN && !row.isOfForeignType() && row.reference().isEmpty();
+        return row.type() == Movement.Type.UNKNOWN
+                && !row.isOfForeignType()
+                && row.reference().isEmpty();
     }
 }

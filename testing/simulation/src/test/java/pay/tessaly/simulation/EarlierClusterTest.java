@@ -98,7 +98,10 @@ class EarlierClusterTest {
             Response whole = isFeed(request) ? page(request, 1, 1) : null;
             return whole == null
                     ? null
-                    : new Response(200, whole.headers(), whole.bodyText().replaceAll("k3x9.*\n", "k3").getBytes(UTF_8));
+                    : new Response(
+                            200,
+                            whole.headers(),
+                            whole.bodyText().replaceAll("k3x9.*\n", "k3").getBytes(UTF_8));
         });
         startEmpty();
 

@@ -82,7 +82,9 @@ class AuditTest {
         assertThat(outcomes.completedIn(all)).isEqualTo(checkouts - 2);
         assertThat(outcomes.acceptedShare(all)).isEqualTo((checkouts - 1.0) / checkouts);
         assertThat(outcomes.unforcedCompensationShare()).isZero();
-        assertThat(outcomes.overhead(all, List.of()).percentileMs(90)).isCloseTo(500, within(1.0));
+        assertThat(outcomes.overhead(all, List.of()).percentileMs(100.0 * (checkouts - 1.5) / checkouts))
+                .as("the slowest but for the one that was never saved")
+                .isCloseTo(500, within(1.0));
         assertThat(outcomes.slowestFinalS(0)).isEqualTo(1);
     }
 

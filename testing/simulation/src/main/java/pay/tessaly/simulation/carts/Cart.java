@@ -33,7 +33,7 @@ final class Cart {
     /** The targets of the writes that were first sent while a shard kept no audit log. */
     final Set<String> unaudited = new HashSet<>();
 
-    /** If so, a leg that has no share of the chargeback now may have had one when it was refunded. */
+    /** Set only where facts race with refunds. A leg that has no share of the chargeback now may have had one when it was refunded. */
     boolean hasMovedChargeback;
 
     private final BooleanSupplier isAuditing;
@@ -224,7 +224,7 @@ final class Cart {
                             "a chargeback wasn't moved: %s",
                             reply);
                     time.count("chargebacks moved between legs", reply.isSuccess() ? 1 : 0);
-                    hasMovedChargeback |= reply.isSuccess();
+                    hasMovedChargeback |= reply.isSuccess() && factsRace;
                     then.run();
                 }));
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.Set;
@@ -14,6 +15,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.http.HttpClient;
 import pay.tessaly.http.Request;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Scenario;
@@ -29,11 +31,15 @@ public final class Fence implements Scenario {
 
     private static final long LONGEST_OVERLAP_MS = 530;
 
+    /** With an allowance for a slow clock. */
+    private static final long LATEST_LEAVING_MS = HttpClient.UNWRITTEN_MS_MAX * 102 / 100;
+
     private final World world;
     private final TrueOwners owners;
     private final Map<Integer, Integer> latestTermTakenOver = new HashMap<>();
     private final Elections elections;
     private final Map<String, Canaries.Term> firstCaller = new HashMap<>();
+    private final IdentityHashMap<Request, Long> startedMs = new IdentityHashMap<>();
     private final Canaries canaries = new Canaries(this::termsOf);
     private boolean hasSeenEarlyLevel;
 
@@ -42,8 +48,20 @@ public final class Fence implements Scenario {
         owners = new TrueOwners(world);
         elections = new Elections(world);
         world.gateway().onStart(this::onCall);
+        world.gateway()
+                .onStart((_, request) -> startedMs.put(request, world.time().nowMs()));
+        world.gateway().onCall(this::onLeaving);
         world.gateway().onStart(canaries::started);
         world.gateway().onExchange(canaries);
+    }
+
+    /** The fence is checked where a call starts, and the proofs allow it only so long to leave. */
+    private void onLeaving(Machine caller, Request request) {
+        Long sinceMs = startedMs.remove(request);
+        if (sinceMs != null && world.time().nowMs() - sinceMs > LATEST_LEAVING_MS) {
+            world.time()
+                    .fail(caller + " sent a call " + (world.time().nowMs() - sinceMs) + " ms after its start", null);
+        }
     }
 
     private void onCall(Machine caller, Request request) {

@@ -1,6 +1,5 @@
 package pay.tessaly.simulation.check;
 
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -35,7 +34,7 @@ public final class UnknownTransfers implements CardGateway.Exchanges {
     /** A new leader allows an hour for the error of its clock, and sends a key only in the first half of its life. */
     private static final long SHORT_KEY_TTL_MS = 2 * 3_600_000;
 
-    private record FirstCopy(String key, byte[] body, long sentMs) {}
+    private record FirstCopy(String key, long sentMs, String era) {}
 
     private final World world;
     private final Timeline time;
@@ -94,12 +93,7 @@ public final class UnknownTransfers implements CardGateway.Exchanges {
     private void checkKey(Machine caller, Request request) {
         String reference = referenceOf(request);
         FirstCopy first = mayHaveRun.get(reference);
-        // A second reversal of a whole capture is declined, and a restored cluster can't know what the lost one sent.
-        if (first == null
-                || closedKeys.contains(first.key)
-                || kindOf(reference).equals("x")
-                || !Arrays.equals(first.body, request.body())
-                || wasRestored()) {
+        if (first == null || !binds(first) || reversesWholeCapture(request)) {
             return;
         }
         if (!first.key.equals(keyOf(request))) {
@@ -109,10 +103,22 @@ public final class UnknownTransfers implements CardGateway.Exchanges {
         }
     }
 
-    private boolean wasRestored() {
-        return world.placement()
-                .filter(placement -> !Era.of(placement).isEmpty())
-                .isPresent();
+    /** A restored cluster can't know what the lost one sent, but it answers for its own calls. */
+    private boolean binds(FirstCopy first) {
+        return !closedKeys.contains(first.key) && first.era.equals(era());
+    }
+
+    private String era() {
+        return world.placement().map(Era::of).orElse("");
+    }
+
+    /** The gateway declines a second one, so it may get a new key. */
+    private boolean reversesWholeCapture(Request request) {
+        JsonNode body = Json.MAPPER.readTree(request.body());
+        return kindOf(referenceOf(request)).equals("x")
+                && gateway.operations().stream()
+                        .anyMatch(each -> each.id().equals(body.path("capture").asString())
+                                && each.amount() == body.path("amount").asLong());
     }
 
     @Override
@@ -123,8 +129,8 @@ public final class UnknownTransfers implements CardGateway.Exchanges {
             String reference = referenceOf(request);
             mayHaveRun.merge(
                     reference,
-                    new FirstCopy(keyOf(request), request.body(), time.nowMs()),
-                    (earlier, later) -> closedKeys.contains(earlier.key) ? later : earlier);
+                    new FirstCopy(keyOf(request), time.nowMs(), era()),
+                    (earlier, later) -> binds(earlier) ? earlier : later);
             if (response.status() == 500) {
                 spoiled.add(reference);
             }

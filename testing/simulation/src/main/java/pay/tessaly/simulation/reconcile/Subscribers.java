@@ -30,6 +30,7 @@ public final class Subscribers implements Scenario {
     private final Trade trade;
     private final List<JsonNode> followed = new ArrayList<>();
     private final Set<JsonNode> received = new HashSet<>();
+    private final Set<JsonNode> earlier = new HashSet<>();
     private String cursor = "";
     private final Set<String> refused = new HashSet<>();
     private final int refusesOneIn;
@@ -45,6 +46,7 @@ public final class Subscribers implements Scenario {
         getsAuditRecords = world.build().atLeast(FeatureLevel.V0_7);
         refusesOneIn = world.time().any(List.of(2, 10, Integer.MAX_VALUE));
         world.receiveWebhooks(this::receive);
+        Trade.readAll(world, FEED, "", "events").forEach(event -> earlier.add(event.path("id")));
         Reply added = world.client()
                 .await("PUT", "/v1/webhooks/shop", "{\"url\": \"http://shop/hooks\", \"secret\": \"" + SECRET + "\"}");
         Violation.unless(added.isSuccess(), "the webhook wasn't added: %s", added);
@@ -56,7 +58,7 @@ public final class Subscribers implements Scenario {
         long sentMs = Long.parseLong(requireNonNull(request.headers().get("webhook-timestamp"))) * 1000;
         Violation.unless(new WebhookSecret(SECRET).hasSigned(request, sentMs), "a webhook's signature is wrong");
         String id = requireNonNull(request.headers().get("webhook-id"));
-        if (!isDue(JSON.readTree(request.body()))) {
+        if (isOptional(JSON.readTree(request.body()))) {
             respond.accept(new Response(204, Headers.NONE, new byte[0]));
             return;
         }
@@ -126,10 +128,16 @@ public final class Subscribers implements Scenario {
         world.time().count("events", followed.size());
     }
 
-    /** The audit record of a setting may be older than the webhook, and one that an earlier release added gets no such records. */
+    /** A webhook gets neither earlier events nor the record of its own adding. */
     private boolean isDue(JsonNode event) {
-        JsonNode record = event.at("/data/record");
-        return record.isMissingNode() || (!record.has("request") && getsAuditRecords);
+        return !earlier.contains(event.path("id"))
+                && !event.at("/data/record/type").asString("").equals("webhook.changed")
+                && !isOptional(event);
+    }
+
+    /** An earlier release delivers no audit records, so which of them arrive depends on the moment of the upgrade. */
+    private boolean isOptional(JsonNode event) {
+        return !getsAuditRecords && event.path("data").has("record");
     }
 
     private static JsonNode withoutToken(JsonNode event) {

@@ -112,8 +112,7 @@ public final class CopiedFolders implements Scenario {
             swapped.replaceDisk(setAside.copyFiles());
         }
         swapped.start();
-        Violation.unless(
-                time.passUntil(() -> takesPart(swapped), READY_MS), "the new folder never joined: %s", world);
+        Violation.unless(time.passUntil(() -> takesPart(swapped), READY_MS), "the new folder never joined: %s", world);
         survivors.forEach(Machine::kill);
         Violation.unless(
                 world.client()

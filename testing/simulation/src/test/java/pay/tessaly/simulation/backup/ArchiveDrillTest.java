@@ -78,9 +78,12 @@ class ArchiveDrillTest {
         shop.sell("new", "a");
         world.machines().forEach(Machine::destroy);
         fetched.forEach(name -> objects.put(name, new byte[0]));
-        namesWith("/log/").stream()
+        // A log's newest object is compared with its head's copy, so only the others are never read again.
+        List<String> firstOfLogs = namesWith("/log/").stream()
                 .filter(name -> name.endsWith("00000001") && objects.containsKey(name.replaceAll("1$", "2")))
-                .forEach(name -> objects.put(name, new byte[0]));
+                .toList();
+        assertThat(firstOfLogs).isNotEmpty();
+        firstOfLogs.forEach(name -> objects.put(name, new byte[0]));
         operator.start(operator.drill(), 3);
 
         assertThat(shop.payable("a")).isEqualTo((SALES + 21) * 1000);
