@@ -10,5 +10,6 @@
 **Fix.** Each gate reports that it has opened, and the state stays `opening` until all have.
 
 **What failed.** At first the command slept for a second before it returned. That hid the gap from `ArchiveTrailingIT`, and left it to callers of the API.
+The first real fix missed a gate that had yet to report, and its first test passed without any fix, since all nodes tick in step there. A stall of the leader's timers showed both.
 
 **Test.** `MissedSwitchTest.aSoleSaleRightAfterTheSwitchIsEnough`, and `RareSeedsTest.aSoleSaleJustAfterASwitchIsConfirmed`.

@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.archive.control;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -79,12 +80,21 @@ public record ArchiveStatus(
      * So the operator hears of the switch only once every leader has made it. Nodes of 0.6 don't report that.
      */
     private static boolean isStillOpening(Placement placement, ArchiveSetting setting, NodeReports reports) {
-        return setting.stage() == ArchiveSetting.Stage.OPEN
-                && placement.featureLevel().atLeast(FeatureLevel.V0_7)
-                && reports.all().stream()
-                        .anyMatch(report -> report.shards().stream()
-                                .anyMatch(shard ->
-                                        !shard.isSettled() || !report.setting().equals(setting.value())));
+        if (setting.stage() != ArchiveSetting.Stage.OPEN
+                || !placement.featureLevel().atLeast(FeatureLevel.V0_7)) {
+            return false;
+        }
+        Map<Integer, Boolean> isOpen = new HashMap<>();
+        reports.all()
+                .forEach(report -> report.shards()
+                        .forEach(shard -> isOpen.merge(
+                                shard.shard(),
+                                shard.isSettled() && report.setting().equals(setting.value()),
+                                Boolean::logicalOr)));
+        // A gate first reports at its tick. A shard whose leader has died isn't waited for, since its next leader
+        // starts open.
+        boolean isAnyNodeSilent = reports.all().size() < placement.members().size();
+        return placement.workingShards().stream().anyMatch(shard -> !isOpen.getOrDefault(shard.id(), isAnyNodeSilent));
     }
 
     /** Whether the next stage may start. The gates shut only on a store that payments could wait for. */

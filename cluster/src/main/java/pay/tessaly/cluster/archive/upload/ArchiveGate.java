@@ -119,11 +119,15 @@ public final class ArchiveGate implements Gate {
                     new Uplink.Progress(
                             shard,
                             archived != Uploader.NOTHING,
-                            stage == Stage.OPEN || (isShut && hasPassed(NO_ENTRY)),
+                            isSettled(),
                             lagMs(),
                             current == null ? 0 : current.historyLeft(),
                             store.cold().end() - ShardFiles.START));
         }
+    }
+
+    private boolean isSettled() {
+        return stage == Stage.OPEN ? unseenSinceMs != Long.MAX_VALUE || !isLossUnseen() : isShut && hasPassed(NO_ENTRY);
     }
 
     private void follow(@Nullable Uplink now) {

@@ -77,8 +77,13 @@ class MissedSwitchTest extends ArchivedShop {
         assertThat(operator.tryToPromote().text("stage")).isEqualTo("replaying");
     }
 
-    @Test
-    void aSoleSaleRightAfterTheSwitchIsEnough() {
+    /** A short stall moves the checkout leader's ticks, at which its gate opens, away from the directory's. */
+    @ParameterizedTest
+    @ValueSource(ints = {110, 135, 160, 185})
+    void aSoleSaleRightAfterTheSwitchIsEnough(int stallMs) {
+        Runnable goOn = leaderOfCheckouts().holdTimers();
+        time.passMs(stallMs);
+        goOn.run();
         shop.call("PUT", Enabling.PATH, Enabling.waiting(false));
         long deadlineMs = time.nowMs() + 60_000;
         while (!status().path("state").asString().equals("open")) {
