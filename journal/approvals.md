@@ -29,13 +29,23 @@ list as `approved` until an approver sends it again.
 | Feature | Rule | Tested in |
 | --- | --- | --- |
 | Refunds | Only `platform_share` counts | `approvals` |
-| Chargebacks and breaks | An allocation or resolution can credit a seller, so it counts | Only that each route declares the check, in `ApprovalsTest` |
+| Chargebacks and breaks | An allocation or resolution can credit a seller, so it counts | `ApprovalsTest`, which found [a bug](bugs/approval-drops-the-query.md) |
 | Pending funds, funded legs, failover, one capture | A claim comes before the command, which is unchanged | The suites of each |
-| Destinations, holds, runs, schedules | Always approved, since they have no amount | `ApprovalsTest` |
+| Destinations, settings, holds, runs, schedules | Always approved, since they have no amount | `ApprovalsTest` |
 | Splits | Ledger shards don't split. A refund finds its checkout's new shard when it is made | `approvals` |
 | A take-over | Nothing is lost | `take-over-approvals`, `parts` |
-| A restore that loses history | Counts and decisions go back to the backup. Keys are suspended, and a repeated request is counted or approved anew | `parts` only carries the state |
+| A restore that loses history | No key has an allowance until 24 hours after the resume. A lost approval is given anew, and its request is made once. A lost rejection is like a reopening, which the requester could do anyway | `LostControlsTest` |
 | Upgrades | Such a key gets 503 below `V0_7` | `ApprovalsTest` |
+
+## What we first left open
+
+| Gap | Why it was wrong | Now |
+| --- | --- | --- |
+| A seller's first destination needed no approval, so that onboarding stayed quick | A seller can earn before they have one. One person could name their own account, and the next scheduled run paid it | Approved. Onboarding is a service's work, whose key has no allowance |
+| So did their first settings, since they seemed only to restrict | They choose the payout group, and lax ones make the intended first settings fail on their version | Approved |
+| A restore put the daily counts back to the backup | A key could move its daily amount twice | See above. Counting from the lost cluster's events was passed over, since nothing shows that they are complete |
+
+A key with no allowance can still do all that its scope allows, as every key of an earlier release must.
 
 ## Retired keys
 

@@ -24,10 +24,11 @@ order, and the list one of the checkout.
 
 | Feature | Rule | Tested in |
 | --- | --- | --- |
-| Refunds, chargebacks, pending funds, funded legs | They begin at the capture, and see only the attempt that paid. Every attempt is for the card's part | `attempts`; chargebacks have no test with attempts |
+| Refunds, chargebacks, pending funds, funded legs | They begin at the capture, and see only the attempt that paid. Every attempt is for the card's part | `attempts` |
 | 3-D Secure | A failed challenge is a decline. An expired one is not, and ends the checkout. Each attempt has its own events | `attempts` |
 | Captures by leg | Legs that end during the wait keep their ends, and canceling the last ends it | `PaymentAttemptsTest`, `marketplace.json` |
 | Failover | Each attempt is placed like a new order, and has its own abandoned gateways. Spare holds are searched for by attempt and gateway | `attempts` |
+| One capture | The plan of steps follows the attempt's gateway | `one-capture-attempts` |
 | Splits | A waiting checkout is parked, and its events' keys start with its id | `attempts` |
 | A take-over | Nothing is lost, and the wait goes on | `take-over-attempts` |
 | A restore that loses history | The checkout adopts each later attempt that the gateway shows, without its token. Then it waits no longer, since a cancel during the wait leaves no sign at the gateway | `restored-attempts` |

@@ -25,11 +25,11 @@ A time that the clocks skip comes an hour later, and one that they repeat comes 
 | --- | --- | --- |
 | Refunds, chargebacks, failed captures | Pending funds, then the reserve, then the balance | `SellerRiskTest` |
 | Pending funds | The share is taken at the release | `SellerRiskTest` |
-| Funded legs, failover, one capture | The ledger goes by what an entry does to the payable balance | No test of the pair |
+| Funded legs, failover, one capture | The ledger goes by what an entry does to the payable balance | `seller-risk`, `two-gateways-seller-risk` and `one-capture-seller-risk`, with disputes |
 | Runs | They leave `keep`, other groups and blocked sellers | `SellerSettingsTest` |
-| Approvals | Replacing settings always needs one | `SellerSettingsTest` |
+| Approvals | Settings always need one | `SellerSettingsTest`, `ApprovalsTest` |
 | Crashes, splits and take-overs | A model with a time for each held amount replays the statements | The suites `seller-risk` and `take-over-seller-risk` |
-| Restores that lose history | A cron schedule's lost run isn't paid twice | `LostScheduleTest`. Lost settings have no test |
+| Restores that lose history | A cron schedule's lost run isn't paid twice. Lost settings and destinations come back from their audit events, like holds, while payouts are still closed. A reserve that was released and paid is filled again by its sale, so the seller owes it until its second release | `LostScheduleTest`, `LostControlsTest` |
 | Upgrades | Every new call waits for level 0.7 | `SellerSettingsTest` |
 
 ## What it costs

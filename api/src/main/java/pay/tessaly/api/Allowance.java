@@ -4,8 +4,6 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Objects;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.recovery.Era;
@@ -29,6 +27,7 @@ import tools.jackson.databind.json.JsonMapper;
  * with an error: a program that knows nothing of approvals can then never take it for done.
  */
 public record Allowance(Exchange exchange) {
+    private static final long DAY_MS = 24 * 3_600_000L;
     private static final JsonMapper SORTING = JsonMapper.builder()
             .enable(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
@@ -71,7 +70,7 @@ public record Allowance(Exchange exchange) {
             then.run();
             return;
         }
-        long daily = limits.dailyAmounts().getOrDefault(currency, 0L);
+        long daily = mayHaveLostCounts() ? 0 : limits.dailyAmounts().getOrDefault(currency, 0L);
         var claim = new ApprovalCommand.Claim(
                 saved(currency, amount),
                 Requesters.of(exchange),
@@ -85,22 +84,25 @@ public record Allowance(Exchange exchange) {
         });
     }
 
+    /** A key may have used up its day in the history that a restore lost, and would then get that day again. */
+    private boolean mayHaveLostCounts() {
+        return Era.mayHaveLostSince(
+                exchange.placement(), exchange.reactor().loop().wallMs() - DAY_MS);
+    }
+
     private SavedRequest saved(String currency, long amount) {
-        Target target = exchange.target();
         byte[] body = exchange.request().body();
         String era = Objects.requireNonNullElse(exchange.request().headers().get(Problem.ERA_HEADER), "");
         return new SavedRequest(
                 exchange.route().name(),
-                IntStream.range(0, target.segmentCount())
-                        .mapToObj(target::segment)
-                        .collect(Collectors.joining("/")),
+                exchange.target().repeatable(),
                 body.length == 0 ? "" : SORTING.writeValueAsString(SORTING.readTree(body)),
                 era.equals(Era.of(exchange.placement())) ? era : "",
                 currency,
                 amount);
     }
 
-    private static void requireCompleted(Approval needed) {
+    private void requireCompleted(Approval needed) {
         String id = needed.request().id();
         String again = "; `tpay approvals reopen " + id + "` asks again";
         String detail = switch (needed.status()) {
@@ -118,10 +120,13 @@ public record Allowance(Exchange exchange) {
         }
     }
 
-    private static String why(Approval.Cause cause) {
+    private String why(Approval.Cause cause) {
         return switch (cause) {
             case APPROVAL_ABOVE -> "this is above the key's approval_above";
-            case DAILY_AMOUNT -> "this would exceed the key's daily_amount";
+            case DAILY_AMOUNT ->
+                mayHaveLostCounts()
+                        ? "a restore has lost the count of this key's daily_amount"
+                        : "this would exceed the key's daily_amount";
             case UNBOUNDED -> "this can let any amount be paid";
         };
     }

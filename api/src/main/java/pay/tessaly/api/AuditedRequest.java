@@ -12,6 +12,7 @@ import tools.jackson.databind.node.ObjectNode;
 final class AuditedRequest {
     /** The log is kept for ever and sent to webhooks. So it leaves out any field that isn't known to hold no secret, as a URL may. */
     private static final Set<String> KEPT = Set.of(
+            "account",
             "amount",
             "approval_above",
             "block_if_in_debt",
@@ -67,7 +68,7 @@ final class AuditedRequest {
         ObjectNode request = Json.MAPPER
                 .createObjectNode()
                 .put("method", exchange.request().method())
-                .put("path", exchange.request().target().split("\\?", 2)[0]);
+                .put("path", exchange.target().repeatable());
         if (bodyOf(exchange) instanceof ObjectNode body && body.toString().length() <= MAX_BODY_CHARS) {
             List<String> withheld = body.propertyNames().stream()
                     .filter(name -> !KEPT.contains(name) && name.matches("[a-z_]+"))

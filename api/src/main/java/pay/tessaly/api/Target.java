@@ -1,17 +1,22 @@
 package pay.tessaly.api;
 
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.netty.handler.codec.http.QueryStringEncoder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** A request's path and query. */
 public final class Target {
     private static final int USUAL_SEGMENTS = 4;
+    private static final Set<String> WAITING = Set.of("wait", "until");
 
     private final String raw;
     /** Where each segment of the path ends. */
@@ -68,6 +73,18 @@ public final class Target {
             decodedNumber = number;
         }
         return decodedSegment;
+    }
+
+    /** One spelling of all that says what a write does, with which it can be sent again. How long it waits isn't part of that. */
+    String repeatable() {
+        var target = new QueryStringEncoder(
+                IntStream.range(0, ends.length).mapToObj(this::segment).collect(Collectors.joining("/")));
+        new TreeMap<>(parameters()).forEach((name, values) -> {
+            if (!WAITING.contains(name)) {
+                target.addParam(name, values.getFirst());
+            }
+        });
+        return target.toString();
     }
 
     String rawSegment(int number) {

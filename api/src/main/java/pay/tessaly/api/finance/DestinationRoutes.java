@@ -16,8 +16,10 @@ import pay.tessaly.money.ledger.Destination;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.statement.LedgerQuery;
 
-/** Where a seller's payouts go. It redirects all their money, so a key with a limit on its amounts can't set it, and one with an
- * allowance needs approval to replace it. */
+/**
+ * Where a seller's payouts go. Even the first one directs all that they have earned, so a key with a limit on its amounts can't set
+ * it, and one with an allowance needs approval.
+ */
 public final class DestinationRoutes {
     private static final String PATH = "/v1/sellers/{seller}/destination";
 
@@ -35,15 +37,11 @@ public final class DestinationRoutes {
         Fields body = exchange.body(Set.of("account", "if_version"));
         var set = new LedgerCommand.SetDestination(
                 seller, body.id("account"), body.whole("if_version", 0, Integer.MAX_VALUE, 0), exchange.keyName());
-        Runnable save = () -> exchange.write(
-                Ledgers.of(exchange, seller),
-                Requesters.signWithRequest(exchange, set),
-                answer -> show(exchange, seller, answer));
-        if (set.ifVersion() == 0) {
-            save.run();
-        } else {
-            new Allowance(exchange).requireApproval(save);
-        }
+        new Allowance(exchange)
+                .requireApproval(() -> exchange.write(
+                        Ledgers.of(exchange, seller),
+                        Requesters.signWithRequest(exchange, set),
+                        answer -> show(exchange, seller, answer)));
     }
 
     private static void read(Exchange exchange) {

@@ -18,7 +18,10 @@ import pay.tessaly.money.finance.SellerSettings;
 import pay.tessaly.money.finance.SellerTerms;
 import pay.tessaly.money.journal.Split;
 
-/** A seller's reserve, balance to keep, payout group and block on debt. A key with an allowance needs approval to replace them. */
+/**
+ * A seller's reserve, balance to keep, payout group and block on debt. A key with an allowance needs approval even for the first,
+ * which could put the seller in a group that is paid at once, and would make the intended settings fail.
+ */
 public final class SettingsRoutes {
     private static final String PATH = "/v1/sellers/{seller}/settings";
     private static final long MAX_HOLD_S = 2 * 366 * 86_400L;
@@ -44,13 +47,9 @@ public final class SettingsRoutes {
                 body.flag("block_if_in_debt"));
         var set = new FinanceCommand.SetSettings(
                 seller, terms, body.whole("if_version", 0, Integer.MAX_VALUE, 0), Requesters.of(exchange));
-        Runnable save =
-                () -> Ledgers.write(exchange, Ledgers.of(exchange, seller), set, answer -> answer(exchange, answer));
-        if (set.ifVersion() == 0) {
-            save.run();
-        } else {
-            new Allowance(exchange).requireApproval(save);
-        }
+        new Allowance(exchange)
+                .requireApproval(() ->
+                        Ledgers.write(exchange, Ledgers.of(exchange, seller), set, answer -> answer(exchange, answer)));
     }
 
     private static void read(Exchange exchange) {

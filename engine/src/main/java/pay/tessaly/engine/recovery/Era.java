@@ -27,6 +27,11 @@ public final class Era {
                 || !(of(placement).isEmpty() || of(placement).equals(named));
     }
 
+    /** Whether a restore may have lost something that happened after this time of day. */
+    public static boolean mayHaveLostSince(Placement placement, long wallMs) {
+        return !RecoveryStage.of(placement).hasResumed() || beganAtMs(placement) > wallMs;
+    }
+
     /** The time of day of the resume, or 0 if there was none. */
     static long beganAtMs(Placement placement) {
         return Long.parseLong(placement.settings().getOrDefault(BEGAN_AT, "0"));

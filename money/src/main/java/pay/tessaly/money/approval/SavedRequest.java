@@ -10,6 +10,7 @@ import pay.tessaly.base.Sha256;
  * A call of the API, kept so that it can be made once it is approved.
  *
  * @param route its method and the template of its path
+ * @param path with any query that says what it does
  * @param body its JSON with sorted fields, or empty
  * @param era its header {@code Tpay-Era}, or empty
  * @param amount what it moves, or 0 if that can't be known beforehand. The currency may then be empty

@@ -62,6 +62,9 @@ public final class Audit {
 
         earlier.checkSample(history, ledger);
         gateway.market.check(journal.isWhole(), skewUs);
+        if (journal.isWhole()) {
+            journal.risky.check(history.riskySellers(), history.findings());
+        }
         long[] checkoutFinalUs = new long[history.plan().checkouts()];
         Arrays.parallelSetAll(checkoutFinalUs, new CheckoutAudit(history, gateway, journal, skewUs)::check);
         long[] transferFinalUs = new long[history.transferCount()];

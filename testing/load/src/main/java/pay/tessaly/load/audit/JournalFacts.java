@@ -25,6 +25,7 @@ final class JournalFacts {
     record Visibility(long possibleUs, long certainUs) {}
 
     final TimedFunds funds;
+    final RiskyEntries risky = new RiskyEntries();
     private final History history;
     private final Plan plan;
     private final GatewayFacts gateway;
@@ -75,8 +76,8 @@ final class JournalFacts {
         if (plan.ids().isMarketOrder(entry.checkout())) {
             return new Visibility(unclaimed(entry).possibleUs(), gateway.market.add(entry));
         }
-        // Their stories have checked their balances.
         if (plan.ids().isRiskySeller(entry.seller())) {
+            risky.add(entry);
             return unclaimed(entry);
         }
         String transferId = transferId(entry);
@@ -101,7 +102,9 @@ final class JournalFacts {
     }
 
     int partOf(JournalEntry entry) {
-        return plan.ids().partOf(entry.checkout(), transferId(entry));
+        return plan.ids().isRiskySeller(entry.seller())
+                ? plan.ids().partOfRiskySeller(entry.seller())
+                : plan.ids().partOf(entry.checkout(), transferId(entry));
     }
 
     private static String transferId(JournalEntry entry) {

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -39,6 +40,7 @@ public final class History {
     private final Queue<BalanceRead> balanceReads = new ConcurrentLinkedQueue<>();
 
     private final Map<String, OrderHistory> marketOrders = new ConcurrentHashMap<>();
+    private final Set<String> riskySellers = ConcurrentHashMap.newKeySet();
 
     public History(Plan plan) {
         this.plan = plan;
@@ -171,6 +173,11 @@ public final class History {
     /** By id. */
     public Map<String, OrderHistory> marketOrders() {
         return marketOrders;
+    }
+
+    /** Those whose stories were begun. */
+    public Set<String> riskySellers() {
+        return riskySellers;
     }
 
     public Collection<BalanceRead> balanceReads() {

@@ -109,6 +109,10 @@ public final class Ids {
         return seller.startsWith(RISKY) && isOfRun(seller.substring(RISKY.length()));
     }
 
+    public int partOfRiskySeller(String seller) {
+        return partOf(seller.substring(RISKY.length()));
+    }
+
     /** Whether it is the id of a marketplace order of any part of this run. */
     public boolean isMarketOrder(String id) {
         return id.startsWith(MARKET) && isOfRun(id.substring(MARKET.length()));

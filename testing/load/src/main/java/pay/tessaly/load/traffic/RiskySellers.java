@@ -13,7 +13,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * A worker's sellers who get a reserve, fall into debt and leave it, at the hands of a clerk with an allowance. Each has one story
- * with known balances, so they are checked here. Their orders need no card, and so leave the gateway's records alone.
+ * with known balances, which are checked here, and known entries, which the audit checks. Their orders need no card, and so leave the
+ * gateway's records alone.
  */
 final class RiskySellers {
     private static final long PAUSE_MS = 500;
@@ -38,6 +39,7 @@ final class RiskySellers {
         int checkouts = stage.plan().checkouts();
         if ((arrival + 1) * sellers / checkouts > arrival * sellers / checkouts) {
             String seller = stage.plan().ids().riskySeller(arrival);
+            stage.history().riskySellers().add(seller);
             Runnable story = () -> new Story(stepsOf(seller).iterator()).goOn();
             if (clerksKey != null) {
                 story.run();
@@ -85,7 +87,11 @@ final class RiskySellers {
         String debt = "{'currency':'USD','amount':%d,'reason':'as agreed'}";
         return List.of(
                 new Step(
-                        true, "PUT", own + "/settings", "{'reserve':{'bps':2000,'hold_s':86400}}", has("version", "1")),
+                        false,
+                        "PUT",
+                        own + "/settings",
+                        "{'reserve':{'bps':2000,'hold_s':86400}}",
+                        has("version", "1")),
                 new Step(false, "PUT", order + "?wait=5", sale, has("status", "completed")),
                 balances(own, 800, 200),
                 new Step(

@@ -5,9 +5,15 @@ import static java.util.Objects.requireNonNull;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.OperationStatus;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.simulation.world.CardGateway;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Timeline;
@@ -16,8 +22,9 @@ import pay.tessaly.simulation.world.World;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Sellers with a reserve and a balance to keep, who sell, refund, take out all they can, and settle their debts. Their statements
- * are then played through a model that keeps each held amount with its time.
+ * Sellers with a reserve and a balance to keep, who sell, refund, are charged back, take out all they can, and settle their debts. An
+ * order may have two of them and a coupon, and may fail over. Their statements are then played through a model that keeps each held
+ * amount with its time.
  */
 public final class ReservedSellers implements Scenario {
     private static final int SELLERS = 4;
@@ -45,18 +52,25 @@ public final class ReservedSellers implements Scenario {
                 {"reserve": {"bps": %d, "hold_s": %d}, "keep": {"USD": %d}}""".formatted(BPS, HOLD_MS / 1000, KEEP));
         }
         time.repeat(500, world::isFaulty, this::sell);
+        time.repeat(1500, world::isFaulty, this::dispute);
     }
 
     private void sell() {
         String id = "c" + orders++;
-        String seller = "s" + time.random().nextInt(SELLERS);
+        int first = time.random().nextInt(SELLERS);
+        String seller = "s" + first;
         long amount = time.random().nextLong(100, 2000);
-        String order =
-                "{'shopper':'u','currency':'USD','payment_method':'tok','legs':[{'seller':'%s','amount':%d,'fee':7}]}"
-                        .formatted(seller, amount);
+        String legs = leg(seller, amount) + (time.chance(0.4) ? ',' + leg("s" + (first + 1) % SELLERS, 500) : "");
+        boolean hasTwoGateways = world.gateways().size() > 1;
+        String card = hasTwoGateways
+                ? "'payment_methods':[{'gateway':'gateway-1','token':'%s'},{'gateway':'gateway-2','token':'tok'}]"
+                        .formatted(time.chance(0.2) ? "tok_timeout" : "tok")
+                : "'payment_method':'tok'";
+        String order = "{'shopper':'u','currency':'USD',%s,'legs':[%s]}".formatted(card, legs);
         insist("PUT", "/v1/checkouts/" + id + "?wait=5", order, _ -> {
-            String money = "{'currency':'USD','amount':%d".formatted(amount * 2 / 3);
-            insist("PUT", "/v1/sellers/" + seller + "/payouts/" + id, money + '}', _ -> {});
+            // One that names no gateway gets 503 for as long as neither has the whole amount.
+            String money = "{'currency':'USD','gateway':'gateway-1','amount':%d}".formatted(amount * 2 / 3);
+            insist("PUT", "/v1/sellers/" + seller + "/payouts/" + id, money, _ -> {});
             if (time.chance(0.2)) {
                 insist("PUT", "/v1/payout-runs/r" + id, "{'currency':'USD'}", _ -> {});
             }
@@ -66,6 +80,29 @@ public final class ReservedSellers implements Scenario {
                 unanswered++;
             }
         });
+    }
+
+    private String leg(String seller, long amount) {
+        String funding = time.chance(0.3) ? ",'funding':[{'source':'coupon','amount':50}]" : "";
+        return "{'seller':'%s','amount':%d,'fee':7%s}".formatted(seller, amount, funding);
+    }
+
+    /** Disputes a part of a capture, or has the platform win a dispute. */
+    private void dispute() {
+        CardGateway gateway = time.any(world.gateways());
+        boolean isWin = time.chance(0.4);
+        List<OperationRecord> open = gateway.operations().stream()
+                .filter(each -> each.type() == (isWin ? OperationType.CHARGEBACK : OperationType.CAPTURE))
+                .filter(each -> each.status() == OperationStatus.SUCCEEDED)
+                .toList();
+        if (!open.isEmpty()) {
+            OperationRecord chosen = time.any(open);
+            gateway.control(
+                    "POST",
+                    isWin ? "/sim/chargeback-reversals" : "/sim/chargebacks",
+                    "{\"operation\": \"%s\", \"amount\": %d}"
+                            .formatted(chosen.id(), 1 + time.random().nextLong(chosen.amount())));
+        }
     }
 
     private void refund(String id, String seller, String body) {
@@ -104,22 +141,38 @@ public final class ReservedSellers implements Scenario {
 
     @Override
     public void inspect() {
-        time.passMs(HOLD_MS + 20_000);
+        // A dispute may wait for a refund in doubt, and what it then gives back is held for the whole time.
+        long seen;
+        do {
+            seen = countEntries();
+            time.passMs(HOLD_MS + 20_000);
+        } while (countEntries() > seen);
         settlements.forEach((path, isAccepted) -> {
             if (isAccepted) {
                 world.client().get(path);
             }
         });
         for (int seller = 0; seller < SELLERS; seller++) {
-            JsonNode statement = world.client().get("/v1/sellers/s" + seller + "/statement?currency=USD&limit=1000");
+            JsonNode statement = statementOf(seller);
             Violation.unless(!statement.path("more").asBoolean(), "the statement of s%d is too long", seller);
             play(statement.path("entries"));
         }
     }
 
+    private long countEntries() {
+        return IntStream.range(0, SELLERS)
+                .mapToLong(seller -> statementOf(seller).path("total_entries").asLong())
+                .sum();
+    }
+
+    private JsonNode statementOf(int seller) {
+        return world.client().get("/v1/sellers/s" + seller + "/statement?currency=USD&limit=1000");
+    }
+
     private void play(JsonNode lines) {
         Deque<Lot> lots = new ArrayDeque<>();
         Map<String, JsonNode> settled = new TreeMap<>();
+        Map<String, Long> drawn = new TreeMap<>();
         long dueMove = 0;
         for (JsonNode line : lines) {
             String kind = line.path("kind").asString();
@@ -129,14 +182,24 @@ public final class ReservedSellers implements Scenario {
             long reserve = line.path("balance").path("reserve").asLong();
             boolean followsAnother = kind.startsWith("reserve_") && !kind.equals("reserve_released");
             Violation.unless(
-                    kind.equals("reserve_restored") || dueMove == (followsAnother ? change : 0),
+                    dueMove == (followsAnother ? change : 0),
                     "the reserve should have moved %d before or by %s",
                     dueMove,
                     line);
             dueMove = 0;
+            String checkout = line.path("checkout").asString("");
+            if (kind.equals("sale")) {
+                dueMove = -Math.clamp(change * BPS / 10_000, 0, Math.max(0, payable));
+                time.count("sales at " + line.path("gateway").asString(""), 1);
+            } else if (!checkout.isEmpty() && !kind.startsWith("reserve_") && !kind.startsWith("break_")) {
+                long back = Math.min(drawn.getOrDefault(checkout, 0L), Math.max(0, payable));
+                dueMove = Math.clamp(-change, -back, reserve);
+                drawn.merge(
+                        checkout,
+                        change > 0 ? -Math.min(change, drawn.getOrDefault(checkout, 0L)) : dueMove,
+                        Long::sum);
+            }
             switch (kind) {
-                case "sale" -> dueMove = -Math.clamp(change * BPS / 10_000, 0, Math.max(0, payable));
-                case "refund_reserved" -> dueMove = Math.min(-change, reserve);
                 case "reserve_held", "reserve_restored" -> lots.add(new Lot(atMs, -change));
                 case "reserve_drawn" -> take(lots, change, Long.MAX_VALUE, line);
                 case "reserve_released" -> take(lots, change, atMs - HOLD_MS, line);

@@ -22,6 +22,7 @@ import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.money.checkout.PaymentAttempts;
 import pay.tessaly.simulation.record.Resource;
+import pay.tessaly.simulation.world.CardGateway;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Timeline;
@@ -40,6 +41,9 @@ public final class OtherCards implements Scenario {
 
     /** More than the nodes' clocks are wrong by. */
     private static final long SKEW_MS = 100;
+
+    /** Beside the refund, it leaves something of either leg. */
+    private static final long DISPUTED = 90;
 
     private static final class Visit {
         final String id;
@@ -236,11 +240,15 @@ public final class OtherCards implements Scenario {
     /** Spare holds get a minute to be found. */
     @Override
     public void inspect() {
-        visits.stream()
+        List<Visit> sold = visits.stream()
                 .filter(visit ->
                         visit.ending != null && visit.ending.text("status").equals("completed"))
-                .forEach(this::inspectSale);
+                .toList();
+        sold.forEach(this::inspectSale);
+        List<Visit> disputed = sold.stream().filter(_ -> time.chance(0.3)).toList();
+        disputed.forEach(this::chargeBack);
         time.passMs(60_000);
+        disputed.forEach(this::inspectChargeback);
         JsonNode status = world.client().get("/v1/reconciliation");
         Violation.unless(
                 status.path("open_breaks").asInt() == 0
@@ -267,6 +275,33 @@ public final class OtherCards implements Scenario {
                 Violation.unless(repeat.status() == 200, "a repeat failed: %s", repeat);
             }
         });
+    }
+
+    private void chargeBack(Visit visit) {
+        String name = requireNonNull(visit.ending).text("gateway");
+        CardGateway gateway = world.gateways().get(gateways.indexOf(name));
+        OperationRecord capture = time.any(gateway.operations().stream()
+                .filter(each -> each.type() == OperationType.CAPTURE && each.status() == OperationStatus.SUCCEEDED)
+                .filter(each -> visit.id.equals(each.checkout()))
+                .toList());
+        gateway.control(
+                "POST",
+                "/sim/chargebacks",
+                "{\"operation\": \"%s\", \"amount\": %d}".formatted(capture.id(), DISPUTED));
+    }
+
+    /** It is booked on the checkout's sellers, whichever attempt paid. */
+    private void inspectChargeback(Visit visit) {
+        JsonNode entries =
+                world.client().get("/v1/checkouts/" + visit.id + "/entries").path("entries");
+        long borne = entries.valueStream()
+                .filter(entry -> entry.path("kind").asString().equals("chargeback"))
+                .mapToLong(entry -> entry.at("/postings/0/debit").asLong())
+                .sum();
+        Violation.unless(borne == DISPUTED, "a chargeback of %d left %s", DISPUTED, entries);
+        time.count(
+                "chargebacks after a later attempt",
+                requireNonNull(visit.ending).body().path("attempts").size() > 1 ? 1 : 0);
     }
 
     private void inspectEvents() {

@@ -51,6 +51,7 @@ final class GatewayVariants {
             Map.entry("carts-restore", 2),
             Map.entry("restored-challenges", 1),
             Map.entry("restored-failover", 1),
+            Map.entry("seller-risk", 2),
             Map.entry("attempts", 2),
             Map.entry("restored-attempts", 1),
             Map.entry("take-over-carts", 1));
@@ -75,6 +76,7 @@ final class GatewayVariants {
                                 "short-holds-",
                                 Map.of("expiring-legs", 1),
                                 world -> world.gateway().state("{\"hold_ms\": 410400000}")),
+                        variants(plain, "two-gateways-", Map.of("seller-risk", 2), World::addGateway),
                         variants(plain, "long-ids-", LONG_IDS, GatewayVariants::lengthenIds),
                         variants(plain, "careless-feed-", Map.of("reconcile", 3), CarelessFeed::serve),
                         variants(plain, "emptied-feed-", Map.of("reconcile", 2), EmptiedFeed::serve),

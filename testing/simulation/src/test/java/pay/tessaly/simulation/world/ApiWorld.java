@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.gatewaysimulator.model.Weather;
 
@@ -19,8 +20,13 @@ final class ApiWorld {
     }
 
     ApiWorld(int nodes, FeatureLevel build) {
+        this(nodes, build, _ -> {});
+    }
+
+    ApiWorld(int nodes, FeatureLevel build, Consumer<World> beforeFounding) {
         world = new World(time, new Shape(nodes, 0, 1, 2, 2, 20_000, 86_400_000, 0), build);
         world.addSpareGateway();
+        beforeFounding.accept(world);
         world.found();
         world.endFaultyTime();
         world.gateways().forEach(gateway -> gateway.setWeather(Weather.INSTANT));

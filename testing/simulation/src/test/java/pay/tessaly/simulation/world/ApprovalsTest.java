@@ -13,7 +13,7 @@ import tools.jackson.databind.JsonNode;
 
 /** What a key with an allowance can do alone, and what it needs another for. */
 class ApprovalsTest {
-    private final ApiWorld api = new ApiWorld();
+    private ApiWorld api = new ApiWorld();
 
     private String key(String name, String scope, String limits) {
         return api.takes("POST /v1/keys {'name':'%s','scope':'%s'%s}".formatted(name, scope, limits))
@@ -87,13 +87,13 @@ class ApprovalsTest {
                 "PUT /v1/payout-schedules/r {'currency':'USD','every_s':3600}",
                 "PUT /v1/tax-remittances/r {'currency':'USD','amount':601}",
                 "PUT /v1/sellers/s/destination {'account':'acct_mine','if_version':1}",
+                "PUT /v1/sellers/new/destination {'account':'acct_mine'}",
+                "PUT /v1/sellers/new/settings {'payout_group':'hourly'}",
                 "DELETE /v1/sellers/s/payout-holds/h"
             })
     void theOtherWaysToSendMoneyNeedApprovalToo(String call) {
         String ann = clerk("ann");
-        assertThat(api.call(ann, "PUT /v1/sellers/s/destination {'account':'acct_theirs'}")
-                        .status())
-                .isEqualTo(200);
+        api.takes("PUT /v1/sellers/s/destination {'account':'acct_theirs'}");
         assertThat(api.call(ann, "PUT /v1/sellers/s/payout-holds/h {'reason':'fraud'}")
                         .status())
                 .isEqualTo(200);
@@ -106,6 +106,38 @@ class ApprovalsTest {
         assertThat(api.takes("POST " + approval + "/approve").text("status")).isEqualTo("completed");
         assertThat(api.takes(read).body()).isNotEqualTo(before);
         assertThat(api.call(ann, call).isSuccess()).isTrue();
+    }
+
+    @Test
+    void soDoTheOtherWaysToCreditASeller() {
+        api = new ApiWorld(3, FeatureLevel.LATEST, world -> world.gateway().allowOneCapture());
+        api.takes(
+                "PUT /v1/checkouts/c?wait=9 {'shopper':'u','currency':'USD','payment_method':'tok','legs':[{'seller':'s','amount':900},{'seller':'t','amount':900}]}");
+        String capture = api.world.gateway().operations().getLast().id();
+        api.world.gateway().control("POST", "/sim/chargebacks", "{\"operation\":\"" + capture + "\",\"amount\":800}");
+        api.world.gateway().control("POST", "/sim/unknown-rows", "{\"currency\":\"USD\",\"amount\":700}");
+        api.time.passMs(30_000);
+        String fact = "/v1/late-facts/"
+                + api.takes("GET /v1/late-facts").body().at("/late_facts/0/id").asString();
+        String found = api.takes("GET /v1/reconciliation/breaks")
+                .body()
+                .at("/breaks/0/id")
+                .asString();
+        String ann = clerk("ann");
+
+        for (String call : List.of(
+                "PUT " + fact + "/shares {'legs':[{'seller':'s','amount':800}]}",
+                "PUT " + fact + "/allocation?seller=s {'platform_share':700}",
+                "POST /v1/reconciliation/breaks/" + found
+                        + "/resolve {'resolution':'write_off','note':'n','direction':'in'}")) {
+            JsonNode before = api.takes("GET /v1/journal").body().path("entries");
+            String approval = awaiting(ann, call);
+            assertThat(api.takes("GET /v1/journal").body().path("entries")).isEqualTo(before);
+            assertThat(api.takes("POST " + approval + "/approve").body().toString())
+                    .contains("completed");
+            api.time.passMs(2000);
+            assertThat(api.takes("GET /v1/journal").body().path("entries")).hasSizeGreaterThan(before.size());
+        }
     }
 
     @Test
