@@ -7,7 +7,7 @@ plant capture-a-found-hold early-captures gateway/InFlightCall \
 plant capture-a-second-hold early-captures gateway/EarlyCaptures \
   '!checkout.mayCaptureEarly(orchestrator.level())' false 'authorization.earlyCaptures = captures;' '' \
   'dispatcher.startEarlyCapture(' 'send(' 'public Keys opened(' \
-  'InFlightCall send(pay.tessaly.money.saga.GatewayCall call) { dispatcher.gateways().of(call).gateway().send(call, 5000, _ -> {}); return null; } public Keys opened('
+  'void send(pay.tessaly.money.saga.GatewayCall call) { dispatcher.gateways().of(call).gateway().send(call, 5000, _ -> {}); } public Keys opened('
 plant new-key-on-silence early-captures gateway/CallSafety 'gatewayResult == GatewayResult.Nothing.KEY_SPOILED && ' ''
 plant capture-key-as-new early-captures gateway/EarlyCaptures 'return Keys.MAY_BE_USED' 'return Keys.UNUSED'
 plant undo-ignores-captures early-captures checkout/Compensation 'steps.capture(charge).isUnused()' false

@@ -12,8 +12,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -47,8 +49,8 @@ public final class CallDispatcher {
     private final Loop loop;
     private final Leader leader;
     private final Consumer<Command> toNextLeader;
-    private final CallTable open = new CallTable();
-    private final PackedCall.Pages pages = new PackedCall.Pages();
+    private final CallTable open = new CallTable(this);
+    private final Encoder scratch = new Encoder();
     private final Pauses pauses;
     private final LeaseWaiters leaseWaiters;
     private final CallGate gate;
@@ -67,7 +69,7 @@ public final class CallDispatcher {
     private final Set<String> ownCheckouts = new HashSet<>();
 
     private final Set<InFlightCall> runPayoutsAwaitingOperator = new HashSet<>();
-    private final CaptureGatherer gatherer = new CaptureGatherer(this::commit);
+    private final CaptureGatherer gatherer = new CaptureGatherer(open, this::commit);
     private BiConsumer<InFlightCall, String> onFirstHold = (_, _) -> {};
     private StrayCallbacks onStrayAuthorization = (_, _, _) -> {};
     private Consumer<Outcome> onHoldShown = _ -> {};
@@ -131,10 +133,8 @@ public final class CallDispatcher {
         start(call);
     }
 
-    InFlightCall startEarlyCapture(GatewayCall call) {
-        InFlightCall capture = addUnused(call);
-        gate.startEarlyCapture(capture);
-        return capture;
+    void startEarlyCapture(GatewayCall call) {
+        gate.startEarlyCapture(addUnused(call));
     }
 
     private InFlightCall addUnused(GatewayCall call) {
@@ -235,7 +235,7 @@ public final class CallDispatcher {
     /** The call's outcome is committed. It may have come by a callback. */
     public void settled(OperationRef ref) {
         briefings.settled(ref);
-        InFlightCall inFlightCall = open.remove(ref);
+        InFlightCall inFlightCall = open.find(ref);
         if (inFlightCall != null) {
             if (inFlightCall.proposed == null) {
                 // It has ended by a challenge, or by an earlier leader's word.
@@ -248,10 +248,11 @@ public final class CallDispatcher {
                 runPayoutsAwaitingOperator.remove(inFlightCall);
             }
             gatherer.release(inFlightCall);
+            open.remove(inFlightCall);
             inFlightCall.end(true);
             if (!inFlightCall.earlyCaptures.isEmpty()) {
                 // They didn't open, so the checkout is being undone, and will look for them after its void.
-                inFlightCall.earlyCaptures.forEach(capture -> settled(capture.ref()));
+                inFlightCall.earlyCaptures.forEach(this::settled);
             }
         }
     }
@@ -295,20 +296,21 @@ public final class CallDispatcher {
         return runPayoutsAwaitingOperator.size();
     }
 
-    /** Those whose outcome isn't known yet. */
-    List<InFlightCall> openAuthorizations() {
-        return open.stream()
+    /** Those whose outcome isn't known yet. It may leave out one whose first copy is under way and in time, unless its gateway is ailing. */
+    List<InFlightCall> openAuthorizations(Predicate<GatewayScheduler> isAiling) {
+        open.wakeAuthorizationsAt(isAiling);
+        return open.awake()
                 .filter(each -> each.kind == OperationRef.Kind.AUTHORIZATION && each.proposed == null && !each.isOver())
                 .toList();
     }
 
     public void forEachCall(Consumer<GatewayCall> action) {
-        open.stream().forEach(inFlightCall -> action.accept(inFlightCall.call()));
+        open.forEach(action);
     }
 
     /** Only the leader knows the gateway's id of an operation that is pending. */
     public List<OperationRef> pendingAs(String operation) {
-        return open.stream()
+        return open.awake()
                 .filter(each -> each.isPendingAs(operation))
                 .map(each -> each.call().ref())
                 .toList();
@@ -419,7 +421,8 @@ public final class CallDispatcher {
      */
     public void end(Consumer<Briefing> toSuccessor, Consumer<Briefing.Refusal> refusals, AtomicInteger lastAnswers) {
         ended = true;
-        List<InFlightCall> left = open.stream().toList();
+        open.wakeAll();
+        List<InFlightCall> left = open.awake().toList();
         briefings.give(left, toSuccessor, refusals, lastAnswers);
         left.forEach(inFlightCall -> {
             gatherer.release(inFlightCall);
@@ -455,7 +458,7 @@ public final class CallDispatcher {
     }
 
     private boolean isInDoubt(InFlightCall call) {
-        return LostCommits.holdUp(leader, level(), call.ref().owner());
+        return LostCommits.holdUp(leader, level(), unpack(call).ref().owner());
     }
 
     LongProofs longProofs() {
@@ -485,8 +488,12 @@ public final class CallDispatcher {
         return pauses;
     }
 
-    PackedCall.Pages pages() {
-        return pages;
+    Encoder scratch() {
+        return scratch;
+    }
+
+    RestingCalls restingAt(GatewayScheduler scheduler) {
+        return open.restingAt(scheduler);
     }
 
     Loop loop() {

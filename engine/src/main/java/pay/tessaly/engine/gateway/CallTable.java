@@ -3,96 +3,146 @@ package pay.tessaly.engine.gateway;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Invariant;
+import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
-import pay.tessaly.money.saga.Saga;
 
 /**
- * A leader's open calls, with those of one saga side by side. They open together and are settled together, so only the first
- * of them waits for memory.
+ * A leader's open calls: those that are awake, and the {@link RestingCalls} at each gateway. A call that it hands out stays awake for good,
+ * since its taker may keep the object, and would then act on a stale one.
  */
 final class CallTable {
-    private static final int USUAL_CALLS = 8;
+    /** A round's worth, so that the table doesn't grow and shrink with each. */
+    private static final int USUAL_SAGAS = 256;
 
-    /** By the hash of the saga's key, so two sagas may share an array. Each is filled from its start, and has at least one call. */
-    private final Int2ObjectOpenHashMap<@Nullable InFlightCall[]> bySaga = new Int2ObjectOpenHashMap<>();
+    private final CallDispatcher dispatcher;
+
+    /** By their key, linked by {@link InFlightCall#nextOfKey}. */
+    private final Int2ObjectOpenHashMap<InFlightCall> awake = new Int2ObjectOpenHashMap<>(USUAL_SAGAS);
+
+    /** By the places of their gateways. */
+    private final List<RestingCalls> resting = new ArrayList<>();
+
+    CallTable(CallDispatcher dispatcher) {
+        this.dispatcher = dispatcher;
+    }
+
+    RestingCalls restingAt(GatewayScheduler scheduler) {
+        while (resting.size() <= scheduler.place()) {
+            resting.add(new RestingCalls(dispatcher, this, dispatcher.gateways().at(resting.size())));
+        }
+        return resting.get(scheduler.place());
+    }
 
     void add(OperationRef ref, InFlightCall call) {
-        int saga = sagaOf(ref);
-        @Nullable InFlightCall[] calls = bySaga.get(saga);
-        int count = calls == null ? 0 : count(calls);
-        if (calls == null || count == calls.length) {
-            calls = calls == null ? new InFlightCall[USUAL_CALLS] : Arrays.copyOf(calls, 2 * count);
-            bySaga.put(saga, calls);
-        }
-        Invariant.check(placeOf(ref, calls) < 0, "an attempt opens once");
-        calls[count] = call;
+        Invariant.check(find(ref) == null, "an attempt opens once");
+        put(call);
+    }
+
+    /** For a call that is new, or has just woken. */
+    void put(InFlightCall call) {
+        call.nextOfKey = awake.put(call.key, call);
     }
 
     @Nullable
     InFlightCall find(OperationRef ref) {
-        @Nullable InFlightCall[] calls = bySaga.get(sagaOf(ref));
-        int place = calls == null ? -1 : placeOf(ref, calls);
-        return calls == null || place < 0 ? null : calls[place];
+        int key = PackedCall.keyOf(ref);
+        InFlightCall call = findAwake(key, ref);
+        for (int place = 0; call == null && place < resting.size(); place++) {
+            resting.get(place).wake(key, ref);
+            call = findAwake(key, ref);
+        }
+        return call == null ? null : keptAwake(call);
     }
 
-    @Nullable
-    InFlightCall remove(OperationRef ref) {
-        int saga = sagaOf(ref);
-        @Nullable InFlightCall[] calls = bySaga.get(saga);
-        int place = calls == null ? -1 : placeOf(ref, calls);
-        if (calls == null || place < 0) {
-            return null;
-        }
-        InFlightCall call = calls[place];
-        int last = count(calls) - 1;
-        if (last == 0) {
-            bySaga.remove(saga);
-        }
-        calls[place] = calls[last];
-        calls[last] = null;
+    private static InFlightCall keptAwake(InFlightCall call) {
+        call.staysAwake = true;
         return call;
     }
 
-    void clear() {
-        bySaga.clear();
+    private @Nullable InFlightCall findAwake(int key, OperationRef ref) {
+        InFlightCall call = awake.get(key);
+        while (call != null && !call.isNamedBy(ref)) {
+            call = call.nextOfKey;
+        }
+        return call;
     }
 
-    Stream<InFlightCall> stream() {
-        return bySaga.values().stream()
-                .flatMap(calls -> Arrays.stream(calls, 0, count(calls)))
-                .map(Objects::requireNonNull);
+    /** For one that is awake. */
+    void remove(InFlightCall call) {
+        InFlightCall before = awake.get(call.key);
+        if (!call.equals(before)) {
+            while (!Objects.equals(before.nextOfKey, call)) {
+                before = requireNonNull(before.nextOfKey);
+            }
+            before.nextOfKey = call.nextOfKey;
+        } else if (call.nextOfKey != null) {
+            awake.put(call.key, call.nextOfKey);
+        } else {
+            awake.remove(call.key);
+        }
+        call.nextOfKey = null;
     }
 
-    /** It looks at every call, which fetches them all at once for the look-ups that follow. */
-    private static int placeOf(OperationRef ref, @Nullable InFlightCall[] calls) {
-        int hash = ref.hashCode();
-        int found = -1;
-        for (int place = count(calls) - 1; place >= 0; place--) {
-            InFlightCall call = requireNonNull(calls[place]);
-            if (call.hashCode() == hash && call.isNamedBy(ref)) {
-                found = place;
+    /** Whether a capture that is gathered with this one has yet to succeed. */
+    boolean awaitsSiblingOf(InFlightCall call) {
+        for (InFlightCall other = awake.get(call.key); other != null; other = other.nextOfKey) {
+            if (other.success == null && isGatheredWith(call, other)) {
+                return true;
             }
         }
-        return found;
+        return restingAt(call.scheduler).awaitsSiblingOf(call);
     }
 
-    private static int count(@Nullable InFlightCall[] calls) {
-        int count = 0;
-        while (count < calls.length && calls[count] != null) {
-            count++;
+    /** The captures that are gathered with this one, and itself. */
+    List<InFlightCall> gatheredWith(InFlightCall call) {
+        restingAt(call.scheduler).wakeSiblingsOf(call);
+        List<InFlightCall> all = new ArrayList<>();
+        for (InFlightCall other = awake.get(call.key); other != null; other = other.nextOfKey) {
+            if (isGatheredWith(call, other)) {
+                all.add(keptAwake(other));
+            }
         }
-        return count;
+        return all;
     }
 
-    private static int sagaOf(OperationRef ref) {
-        return switch (ref.kind()) {
-            case AUTHORIZATION, CAPTURE, VOID, REVERSAL -> ref.owner().hashCode();
-            case REFUND, PAYOUT -> Saga.key(ref.owner(), ref.part()).hashCode();
-        };
+    private static boolean isGatheredWith(InFlightCall call, InFlightCall other) {
+        return other.isGathered && other.ownerText().equals(call.ownerText());
+    }
+
+    void wakeAuthorizationsAt(Predicate<GatewayScheduler> gateways) {
+        for (int place = 0; place < resting.size(); place++) {
+            if (gateways.test(dispatcher.gateways().at(place))) {
+                resting.get(place).wakeAll(kind -> kind == OperationRef.Kind.AUTHORIZATION);
+            }
+        }
+    }
+
+    void wakeAll() {
+        resting.forEach(calls -> calls.wakeAll(_ -> true));
+    }
+
+    /** Once all are awake. Their first copies are still listened to. */
+    void clear() {
+        awake.clear();
+    }
+
+    Stream<InFlightCall> awake() {
+        return awake.values().stream()
+                .flatMap(first -> Stream.iterate(first, Objects::nonNull, call -> call.nextOfKey))
+                .map(CallTable::keptAwake);
+    }
+
+    /** It wakes none. */
+    void forEach(Consumer<GatewayCall> action) {
+        awake().forEach(call -> action.accept(call.call()));
+        resting.forEach(calls -> calls.forEach(action));
     }
 }

@@ -1,8 +1,8 @@
 package pay.tessaly.engine.gateway;
 
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Text;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.OperationRef;
@@ -16,65 +16,52 @@ final class CaptureGatherer {
     /** A seller's id and an operation's. */
     private static final int USUAL_LEG_BYTES = 80;
 
-    /** The captures of one checkout, on their first try. */
-    static final class Group {
-        private @Nullable Encoder successes;
-        private int gathered;
-        private int awaited;
-        private boolean gathering = true;
-    }
+    private static final int FIRST_ATTEMPT = 1;
 
+    private final CallTable open;
     private final Consumer<Command> commit;
-    private Group latest = new Group();
-    private String latestCheckout = "";
 
-    CaptureGatherer(Consumer<Command> commit) {
+    CaptureGatherer(CallTable open, Consumer<Command> commit) {
+        this.open = open;
         this.commit = commit;
     }
 
-    /** A checkout's captures open one after the other, in one commit, so only the latest group can grow. */
+    /** A checkout's captures all open in one task, so none is answered before the last has joined. */
     void opened(InFlightCall inFlightCall, OperationRef ref) {
-        if (ref.kind() != OperationRef.Kind.CAPTURE || ref.attempt() > 1) {
-            return;
-        }
-        if (!latestCheckout.equals(ref.owner())) {
-            latest = new Group();
-            latestCheckout = ref.owner();
-        }
-        latest.awaited++;
-        inFlightCall.group = latest;
+        inFlightCall.isGathered = ref.kind() == OperationRef.Kind.CAPTURE && ref.attempt() == FIRST_ATTEMPT;
     }
 
     /** Returns false if the outcome can't wait for its siblings', and so is the caller's to commit. */
     boolean take(InFlightCall inFlightCall, Outcome outcome) {
-        Group group = inFlightCall.group;
-        if (group == null || !group.gathering || outcome.result() != Outcome.Result.SUCCEEDED) {
+        if (!inFlightCall.isGathered || outcome.result() != Outcome.Result.SUCCEEDED) {
             return false;
         }
         if (!inFlightCall.isOver()) {
-            inFlightCall.succeed();
-            if (group.successes == null) {
-                group.successes = new Encoder(USUAL_LEG_BYTES * group.awaited);
-            }
-            CheckoutCommand.Captured.writeLeg(outcome, group.successes);
-            if (++group.gathered == group.awaited) {
+            inFlightCall.succeed(Text.of(outcome.operation()));
+            if (!open.awaitsSiblingOf(inFlightCall)) {
                 release(inFlightCall);
             }
         }
         return true;
     }
 
-    /** Commits what this call's group has so far, and lets nothing more wait in it. */
+    /** Commits the successes that wait with this open call, and lets no more wait. */
     void release(InFlightCall inFlightCall) {
-        Group group = inFlightCall.group;
-        if (group == null) {
+        if (!inFlightCall.isGathered) {
             return;
         }
-        Encoder successes = group.successes;
-        group.successes = null;
-        group.gathering = false;
-        if (successes != null) {
-            commit.accept(CheckoutCommand.Captured.of(inFlightCall.owner(), group.gathered, successes));
+        var siblings = open.gatheredWith(inFlightCall);
+        Encoder successes = new Encoder(USUAL_LEG_BYTES * siblings.size());
+        int count = 0;
+        for (InFlightCall each : siblings) {
+            each.isGathered = false;
+            if (each.success != null) {
+                CheckoutCommand.Captured.writeLeg(each.partText(), FIRST_ATTEMPT, each.success, successes);
+                count++;
+            }
+        }
+        if (count > 0) {
+            commit.accept(CheckoutCommand.Captured.of(inFlightCall.owner(), count, successes));
         }
     }
 }

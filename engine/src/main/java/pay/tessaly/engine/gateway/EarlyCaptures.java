@@ -10,6 +10,7 @@ import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.CheckoutSteps;
 import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 
 /**
@@ -53,18 +54,20 @@ public final class EarlyCaptures {
 
     /** The outcome is proposed already, so it is applied before any of theirs. */
     private void send(InFlightCall authorization, String hold) {
-        if (!(orchestrator.find(authorization.ref().owner()) instanceof Checkout checkout)
+        if (!(orchestrator.find(authorization.owner()) instanceof Checkout checkout)
                 || checkout.phase() != Checkout.Phase.AUTHORIZING
                 || givingUp.contains(checkout.key())
                 || !checkout.mayCaptureEarly(orchestrator.level())) {
             return;
         }
         CheckoutSteps steps = checkout.steps();
-        List<InFlightCall> captures = new ArrayList<>(steps.endOfCharges() - steps.firstCharge());
+        List<OperationRef> captures = new ArrayList<>(steps.endOfCharges() - steps.firstCharge());
         long wallMs = dispatcher.loop().wallMs();
         for (int charge = steps.firstCharge(); charge < steps.endOfCharges(); charge++) {
             if (steps.needsCard(charge)) {
-                captures.add(dispatcher.startEarlyCapture(steps.firstCapture(charge, hold, wallMs)));
+                GatewayCall capture = steps.firstCapture(charge, hold, wallMs);
+                captures.add(capture.ref());
+                dispatcher.startEarlyCapture(capture);
             }
         }
         authorization.earlyCaptures = captures;

@@ -55,7 +55,8 @@ public final class Failovers {
         Set<InFlightCall> before = decided;
         decided = new HashSet<>();
         int left = MOST_PER_PASS;
-        for (InFlightCall call : dispatcher.openAuthorizations()) {
+        for (InFlightCall call :
+                dispatcher.openAuthorizations(at -> !at.health().isHealthy(nowMs))) {
             if (before.contains(call)) {
                 decided.add(call);
             } else if (left > 0 && !usable.isEmpty() && isInDoubt(call, nowMs) && decide(call, nowMs)) {

@@ -21,7 +21,18 @@ public interface Gateway {
     boolean makes(GatewayCall call, long fingerprint, boolean hasItsId);
 
     /** Asks for the operation, under a key that depends only on the call's ref. Its caller says how long to wait for the answer. */
-    void send(GatewayCall call, long timeoutMs, Consumer<GatewayResult> then);
+    default void send(GatewayCall call, long timeoutMs, Consumer<GatewayResult> then) {
+        send(call, timeoutMs, 0, (_, answer) -> then.accept(answer));
+    }
+
+    /** Takes the answers to many calls, so that none needs an object of its caller's while the gateway works. */
+    @FunctionalInterface
+    interface Listener {
+        void onAnswer(long ticket, GatewayResult answer);
+    }
+
+    /** @param ticket is given back with the answer */
+    void send(GatewayCall call, long timeoutMs, long ticket, Listener listener);
 
     /** Looks for the operation that was made for a call, in the search index. It moves no money. */
     void search(GatewayCall call, Consumer<GatewayResult> then);

@@ -102,7 +102,7 @@ public final class GatewayScheduler {
         this.health = health;
         this.budget = budget;
         this.timeouts = timeouts;
-        firstCopies = new FirstCopies(loop, timeouts);
+        firstCopies = new FirstCopies(timeouts);
         this.meters = meters;
         this.agreedKeyTtlMs = agreedKeyTtlMs;
         setKeyTtl(agreedKeyTtlMs.getAsLong());

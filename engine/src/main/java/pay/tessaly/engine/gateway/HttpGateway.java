@@ -123,7 +123,7 @@ public final class HttpGateway implements Gateway {
     }
 
     @Override
-    public void send(GatewayCall call, long timeoutMs, Consumer<GatewayResult> then) {
+    public void send(GatewayCall call, long timeoutMs, long ticket, Listener listener) {
         OperationRef ref = call.ref();
         String reference = references.reference(ref);
         String path = switch (ref.kind()) {
@@ -149,26 +149,33 @@ public final class HttpGateway implements Gateway {
         endpoint.send(
                 new Request("POST", path, headers, body),
                 timeoutMs,
-                new Sent(ref.kind(), Fingerprint.LOCAL.of(call, reference), then));
+                new Sent(ref.kind(), Fingerprint.LOCAL.of(call, reference), ticket, listener));
     }
 
     /** All that a call keeps here while the gateway works. It is one object, since the collector pauses for each. */
     private final class Sent implements AheadReader {
         private final OperationRef.Kind kind;
         private final long expected;
-        private final Consumer<GatewayResult> then;
+        private final long ticket;
+        private final Listener listener;
         private Executor home = Runnable::run;
 
-        Sent(OperationRef.Kind kind, long expected, Consumer<GatewayResult> then) {
+        Sent(OperationRef.Kind kind, long expected, long ticket, Listener listener) {
             this.kind = kind;
             this.expected = expected;
-            this.then = then;
+            this.ticket = ticket;
+            this.listener = listener;
         }
 
         @Override
         public void accept(Response response) {
             GatewayResult result = tryToRead(response);
-            home.execute(() -> take(kind, Purpose.CREATE, response, result == null ? this::read : _ -> result, then));
+            home.execute(() ->
+                    take(kind, Purpose.CREATE, response, result == null ? this::read : _ -> result, this::answer));
+        }
+
+        private void answer(GatewayResult result) {
+            listener.onAnswer(ticket, result);
         }
 
         @Override

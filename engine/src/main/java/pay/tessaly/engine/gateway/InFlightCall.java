@@ -1,9 +1,9 @@
 package pay.tessaly.engine.gateway;
 
 import java.util.List;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.Text;
 import pay.tessaly.engine.admission.CallCounts;
 import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.engine.gateway.CallInDoubt.Next;
@@ -19,7 +19,7 @@ import pay.tessaly.money.saga.Outcome;
  * Drives one gateway call to its outcome: it makes the requests and paces them. A call's first copy needs no thought,
  * and if that shows no operation, a {@link CallInDoubt} chooses what follows.
  */
-final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
+final class InFlightCall extends PackedCall {
     private final CallDispatcher dispatcher;
 
     final CallSafety.Origin origin;
@@ -28,20 +28,25 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     final GatewayScheduler scheduler;
 
     /** An authorization's, from when they are sent until they open. */
-    List<InFlightCall> earlyCaptures = List.of();
+    List<OperationRef> earlyCaptures = List.of();
 
     /** An authorization's first outcome to be proposed, which is the one that counts. */
     @Nullable
     Outcome proposed;
 
-    CaptureGatherer.@Nullable Group group;
+    /** Whether its success waits for its siblings': see {@link CaptureGatherer}. */
+    boolean isGathered;
 
-    /** Its neighbours among the {@link FirstCopies}. */
+    /** The gateway's id of such a success. */
     @Nullable
-    InFlightCall older;
+    Text success;
 
+    /** Someone may have kept this object, so it never becomes one of the {@link RestingCalls}. */
+    boolean staysAwake;
+
+    /** Its link in the {@link CallTable}. */
     @Nullable
-    InFlightCall newer;
+    InFlightCall nextOfKey;
 
     CallCounts.State state = CallCounts.State.ACTIVE;
 
@@ -77,15 +82,52 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
 
     /** @param ageMs at least as long as has passed since another could first use the key */
     InFlightCall(CallDispatcher dispatcher, GatewayCall call, CallSafety.Origin origin, long ageMs) {
-        super(call, dispatcher.pages());
-        this.dispatcher = dispatcher;
-        this.origin = origin;
-        scheduler = dispatcher.gateways().of(call);
+        this(dispatcher, dispatcher.gateways().of(call), PackedCall.of(call, dispatcher.scratch()), origin);
         if (origin != CallSafety.Origin.NOBODY) {
             doubt = CallInDoubt.inherited(this, dispatcher, call, ageMs);
             pendingAnswers = dispatcher.longProofs().isWithBank(call) ? PollSchedule.WITH_BANK : 0;
         }
         scheduler.opened(this);
+    }
+
+    private InFlightCall(
+            CallDispatcher dispatcher, GatewayScheduler scheduler, PackedCall call, CallSafety.Origin origin) {
+        super(call);
+        this.dispatcher = dispatcher;
+        this.scheduler = scheduler;
+        this.origin = origin;
+    }
+
+    /** Whether {@link #woken} and {@link #restoreSuccess} can make this call again: its first copy is all that has happened to it, or has just succeeded. */
+    boolean mayRest() {
+        return !staysAwake
+                && isOfSale()
+                && requests == 1
+                && doubt == null
+                && pending == null
+                && pauses == 0
+                && proposed == null
+                && state == CallCounts.State.ACTIVE
+                && (success != null || !shown);
+    }
+
+    /** A call whose first copy left at this time. */
+    static InFlightCall woken(CallDispatcher dispatcher, GatewayScheduler scheduler, PackedCall packed, long askedMs) {
+        var call = new InFlightCall(dispatcher, scheduler, packed, CallSafety.Origin.NOBODY);
+        call.activity = Activity.SENDING;
+        call.requests = 1;
+        call.askedMs = askedMs;
+        call.firstAskedMs = askedMs;
+        return call;
+    }
+
+    /** For a woken call that had {@linkplain #succeed succeeded}. */
+    void restoreSuccess(Text operation) {
+        success = operation;
+        lastResult = CallResult.SUCCEEDED;
+        activity = Activity.SAVING;
+        shown = true;
+        over = true;
     }
 
     /** A shopper waits for these two kinds. The others are few, and a copy of theirs would restart a proof that is being passed on. */
@@ -143,7 +185,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
             scheduler.enqueue(this);
         } else {
             activity = Activity.PAUSED;
-            leavePage();
+
             pauseEndMs = dispatcher.pauses().add(this, delayMs);
         }
     }
@@ -199,8 +241,7 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
         } else if (doubt == null) {
             activity = Activity.SENDING;
             firstAskedMs = askedMs;
-            long openMs = scheduler.firstCopies().add(this);
-            gateway.send(call, openMs, scheduler.meters().tracer().gatewayCall(call.ref(), this));
+            dispatcher.restingAt(scheduler).sendFirstCopy(this, call);
         } else {
             activity = doubt.choose(lastResult, askedMs);
             doubt.ask(activity, call);
@@ -235,12 +276,11 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     }
 
     /** Takes the end of the first copy's request. */
-    @Override
-    public void accept(GatewayResult gatewayResult) {
+    void onFirstCopyEnded(GatewayResult gatewayResult, boolean isInTime) {
         if (gatewayResult == GatewayResult.Nothing.NO_ANSWER) {
             scheduler.timeouts().lost(kind);
         }
-        if (scheduler.firstCopies().end(this)) {
+        if (isInTime) {
             onAnswer(gatewayResult);
         } else {
             onLateAnswer(gatewayResult);
@@ -512,7 +552,8 @@ final class InFlightCall extends PackedCall implements Consumer<GatewayResult> {
     }
 
     /** It is known to have succeeded, perhaps by a callback, and now only waits to be committed. */
-    void succeed() {
+    void succeed(Text operation) {
+        success = operation;
         lastResult = CallResult.SUCCEEDED;
         end(true);
     }

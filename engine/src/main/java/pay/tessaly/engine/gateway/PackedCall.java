@@ -1,84 +1,90 @@
 package pay.tessaly.engine.gateway;
 
-import java.util.Arrays;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Text;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Saga;
 
-/**
- * A gateway call as a row of bytes, on a page with those that opened just before and after it. A busy node has tens of thousands
- * open, and a collection pauses for as long as it takes to copy their objects.
- */
+/** A gateway call as one array. In an outage a node has tens of thousands awake, and a collection pauses for each of their objects. */
 class PackedCall {
-    /** Where a leader's next rows go. A page lives as long as any of its calls. */
-    static final class Pages {
-        private static final int PAGE_BYTES = 2048;
-
-        private final Encoder row = new Encoder();
-        private byte[] last = {};
-        private int used;
-    }
+    private static final int KIND_BITS = 3;
 
     final OperationRef.Kind kind;
-    private final int hash;
-    private byte[] page;
-    private int from;
-    private int to;
 
-    PackedCall(GatewayCall call, Pages pages) {
-        OperationRef ref = call.ref();
-        kind = ref.kind();
-        hash = ref.hashCode();
-        Encoder row = pages.row.clear().text(ref.owner()).text(ref.part()).number(ref.attempt());
-        call.writeTerms(row);
-        if (pages.last.length - pages.used < row.size()) {
-            pages.last = new byte[Math.max(Pages.PAGE_BYTES, row.size())];
-            pages.used = 0;
-        }
-        page = pages.last;
-        from = pages.used;
-        to = from + row.size();
-        pages.used = to;
-        System.arraycopy(row.array(), 0, page, from, row.size());
+    /** The same for a saga's calls of one kind, which open together and are settled together. Two sagas may share one. */
+    final int key;
+
+    final byte[] packed;
+    private final int hash;
+
+    PackedCall(int key, int hash, byte[] packed) {
+        kind = kindOf(key);
+        this.key = key;
+        this.hash = hash;
+        this.packed = packed;
     }
 
-    /** For a call that may outlive the others on its page by far. */
-    final void leavePage() {
-        if (page.length > to - from) {
-            page = Arrays.copyOfRange(page, from, to);
-            from = 0;
-            to = page.length;
-        }
+    PackedCall(PackedCall same) {
+        this(same.key, same.hash, same.packed);
+    }
+
+    static PackedCall of(GatewayCall call, Encoder scratch) {
+        OperationRef ref = call.ref();
+        call.writeTerms(scratch.clear().text(ref.owner()).text(ref.part()).number(ref.attempt()));
+        return new PackedCall(keyOf(ref), ref.hashCode(), scratch.toBytes());
+    }
+
+    static int keyOf(OperationRef ref) {
+        String saga = switch (ref.kind()) {
+            case AUTHORIZATION, CAPTURE, VOID, REVERSAL -> ref.owner();
+            case REFUND, PAYOUT -> Saga.key(ref.owner(), ref.part());
+        };
+        return saga.hashCode() << KIND_BITS | ref.kind().ordinal();
+    }
+
+    static OperationRef.Kind kindOf(int key) {
+        return OperationRef.Kind.ALL.get(key & ((1 << KIND_BITS) - 1));
     }
 
     final String owner() {
-        return row().text();
+        return ownerText().toString();
+    }
+
+    final Text ownerText() {
+        return Text.at(packed, 0);
+    }
+
+    final Text partText() {
+        return new Decoder(packed).skipText().slice();
     }
 
     final OperationRef ref() {
-        return readRef(row());
+        return readRef(kind, new Decoder(packed));
     }
 
     final GatewayCall call() {
-        Decoder in = row();
-        return GatewayCall.readTerms(readRef(in), in);
+        return read(kind, new Decoder(packed));
     }
 
-    private OperationRef readRef(Decoder in) {
+    static GatewayCall read(OperationRef.Kind kind, Decoder packed) {
+        return GatewayCall.readTerms(readRef(kind, packed), packed);
+    }
+
+    private static OperationRef readRef(OperationRef.Kind kind, Decoder in) {
         return new OperationRef(kind, in.text(), in.text(), in.count());
     }
 
     final boolean isNamedBy(OperationRef ref) {
-        Decoder in = row();
-        return kind == ref.kind()
-                && in.takeTextEquals(ref.owner())
-                && in.takeTextEquals(ref.part())
-                && in.count() == ref.attempt();
+        return hash == ref.hashCode() && kind == ref.kind() && isNamedBy(new Decoder(packed), ref);
     }
 
-    private Decoder row() {
-        return new Decoder(page, from, to);
+    /** For a call of the ref's kind. */
+    static boolean isNamedBy(Decoder packed, OperationRef ref) {
+        return packed.takeTextEquals(ref.owner())
+                && packed.takeTextEquals(ref.part())
+                && packed.count() == ref.attempt();
     }
 
     @Override

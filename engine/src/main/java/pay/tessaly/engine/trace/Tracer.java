@@ -6,7 +6,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
@@ -152,17 +151,14 @@ public final class Tracer {
         return advanced ? before.span.context : null;
     }
 
-    /** For a request that is about to go to the gateway. It gives {@code then} itself unless the checkout is traced. */
-    public <T> Consumer<T> gatewayCall(OperationRef ref, Consumer<T> then) {
+    /** For a request that is about to go to the gateway. Gives what ends its span, or null unless the checkout is traced. */
+    public @Nullable Runnable gatewayCall(OperationRef ref) {
         Followed checkout = followed(ref.owner());
         if (checkout == null) {
-            return then;
+            return null;
         }
         Open span = start(checkout.span.context);
-        return answer -> {
-            end(span, Span.Kind.CLIENT, "gateway " + nameOf(ref.kind()), "");
-            then.accept(answer);
-        };
+        return () -> end(span, Span.Kind.CLIENT, "gateway " + nameOf(ref.kind()), "");
     }
 
     private static String nameOf(Enum<?> constant) {

@@ -76,8 +76,13 @@ public sealed interface CheckoutCommand extends Command {
             return new Captured(id, count, new Decoder(legs.array(), 0, legs.size()));
         }
 
-        public static void writeLeg(Outcome leg, Encoder out) {
-            out.text(leg.ref().part()).number(leg.ref().attempt()).text(leg.operation());
+        private static void writeLeg(Outcome leg, Encoder out) {
+            writeLeg(Text.of(leg.ref().part()), leg.ref().attempt(), Text.of(leg.operation()), out);
+        }
+
+        public static void writeLeg(Text seller, int attempt, Text operation, Encoder out) {
+            seller.write(out);
+            operation.write(out.number(attempt));
         }
 
         /** Returns whether any of them changed anything. */
