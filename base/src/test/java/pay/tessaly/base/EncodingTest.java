@@ -1,6 +1,7 @@
 package pay.tessaly.base;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.List;
 import java.util.Random;
@@ -16,6 +17,29 @@ class EncodingTest {
         byte[] written = new Encoder(0).number(value).toBytes();
         assertThat(written).hasSize(bytes);
         assertThat(new Decoder(written).number()).isEqualTo(value);
+    }
+
+    /** What follows a number, in the decoder's bytes or beyond them, must not count. */
+    @Test
+    void aNumberOfEachLengthIsReadWholeOrRefused() {
+        Random random = new Random(1);
+        for (int round = 0; round < 20_000; round++) {
+            long value = random.nextLong() >>> random.nextInt(Long.SIZE);
+            byte[] written = new Encoder().number(value).toBytes();
+            int from = random.nextInt(3);
+            int end = from + written.length;
+            byte[] among = new byte[end + random.nextInt(12)];
+            random.nextBytes(among);
+            System.arraycopy(written, 0, among, from, written.length);
+            Decoder in = new Decoder(among, from, random.nextInt(end, among.length + 1));
+            int bytes = in.remaining();
+            assertThat(in.number()).isEqualTo(value);
+            assertThat(bytes - in.remaining()).isEqualTo(written.length);
+            assertThatThrownBy(new Decoder(among, from, random.nextInt(from, end))::number)
+                    .isInstanceOf(MalformedException.class);
+        }
+        byte[] eleven = {-1, -1, -1, -1, -1, -1, -1, -1, -1, -1, 0};
+        assertThatThrownBy(new Decoder(eleven)::number).isInstanceOf(MalformedException.class);
     }
 
     @ParameterizedTest
