@@ -4,10 +4,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A client's call, from the moment it is sent until its one callback. Over HTTP/2 it is its own stream, since the
- * collector pauses for each object that a waiting call keeps.
- */
+/** A client's call, from the moment it is sent until its one callback. Over HTTP/2 it is its own stream, but for the time that it is among the {@link RestingCalls}. */
 final class Call extends Http2Stream {
     final long deadlineNs;
     boolean isHead;
@@ -20,6 +17,12 @@ final class Call extends Http2Stream {
         this.deadlineNs = deadlineNs;
         this.guard = guard;
         this.onResponse = onResponse;
+    }
+
+    /** Null once it has finished. */
+    @Nullable
+    Consumer<Response> onResponse() {
+        return onResponse;
     }
 
     void finish(Response response) {

@@ -24,6 +24,16 @@ import org.jspecify.annotations.Nullable;
 final class FrameReader {
     /** Any of these may throw an error of the whole connection. */
     interface Listener {
+        /**
+         * A header block for this stream follows soon. What is kept of a call that has waited long has left the processor's cache, and the
+         * loads for many overlap if they are made together.
+         *
+         * @return any number that depends on those loads, or the compiler would drop them
+         */
+        default int prefetch(int streamId) {
+            return 0;
+        }
+
         void onHeaders(int streamId, Http2Head head, boolean endStream) throws Http2Exception;
 
         /** The array is valid only during the call. {@code frameBytes} includes the padding. */
@@ -58,6 +68,9 @@ final class FrameReader {
     private final Listener listener;
     private final HpackDecoder hpack = new HpackDecoder();
     private @Nullable SplitBlock split;
+
+    @SuppressWarnings("unused")
+    private int prefetched;
 
     /** A header block whose CONTINUATION frames are still to come. */
     private static final class SplitBlock {
@@ -94,6 +107,7 @@ final class FrameReader {
         while (startsWithWholeFrame(input)) {
             int end = Math.min(input.readableBytes(), bytes.length);
             input.getBytes(input.readerIndex(), bytes, 0, end);
+            prefetch(bytes, end);
             input.skipBytes(frames(bytes, end));
         }
         IDLE_ARRAY.set(bytes);
@@ -106,6 +120,14 @@ final class FrameReader {
         int length = input.getUnsignedMedium(input.readerIndex());
         require(length <= FrameWriter.FRAME_BYTES_MAX, FRAME_SIZE_ERROR, "A frame is too long");
         return input.readableBytes() >= FRAME_HEADER_LENGTH + length;
+    }
+
+    private void prefetch(byte[] bytes, int end) {
+        for (int at = 0; end - at >= FRAME_HEADER_LENGTH; at += FRAME_HEADER_LENGTH + (intAt(bytes, at) >>> 8)) {
+            if (bytes[at + 3] == Http2FrameTypes.HEADERS) {
+                prefetched += listener.prefetch(intAt(bytes, at + 5));
+            }
+        }
     }
 
     /** Returns where the last whole frame ends. */

@@ -3,8 +3,12 @@ package pay.tessaly.http;
 import java.util.Arrays;
 import java.util.List;
 
-/** An entry of HPACK's tables. One that HTTP/2 forbids takes its place there too, or the two ends' tables would differ. */
-record HeaderField(HeaderName name, String value, boolean hasValidValue, int size) {
+/**
+ * An entry of HPACK's tables. One that HTTP/2 forbids takes its place there too, or the two ends' tables would differ.
+ *
+ * @param number that of a status or a length, so that one from a table isn't parsed again
+ */
+record HeaderField(HeaderName name, String value, boolean hasValidValue, int size, long number) {
     /** RFC 7541, appendix A. Its indexes start at 1. */
     static final List<HeaderField> STATIC_TABLE = Arrays.stream("""
             :authority; :method=GET; :method=POST; :path=/; :path=/index.html; :scheme=http; :scheme=https;
@@ -21,6 +25,16 @@ record HeaderField(HeaderName name, String value, boolean hasValidValue, int siz
             .toList();
 
     HeaderField(HeaderName name, String value, boolean hasValidValue) {
-        this(name, value, hasValidValue, HeaderSize.of(name.text(), value));
+        this(name, value, hasValidValue, HeaderSize.of(name.text(), value), numberOf(name.kind(), value));
+    }
+
+    private static long numberOf(HeaderName.Kind kind, String value) {
+        boolean isNumber =
+                kind == HeaderName.Kind.CONTENT_LENGTH || (kind == HeaderName.Kind.STATUS && value.length() == 3);
+        try {
+            return isNumber ? Math.max(Http2Head.NOT_A_NUMBER, Long.parseLong(value)) : Http2Head.NOT_A_NUMBER;
+        } catch (NumberFormatException _) {
+            return Http2Head.NOT_A_NUMBER;
+        }
     }
 }

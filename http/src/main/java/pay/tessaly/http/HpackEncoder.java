@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes one connection's header blocks, field by field: RFC 7541. Only fields whose values repeat enter the table. */
 final class HpackEncoder implements BiConsumer<String, String> {
-    private static final int REPEATING_NAMES = 9;
+    private static final int REPEATING_NAMES = 10;
     private static final int VALUES_PER_NAME = 4;
     private static final int NOT_REPEATING = -1;
     private static final int STATIC_ENTRIES = HeaderField.STATIC_TABLE.size();
@@ -57,6 +57,7 @@ final class HpackEncoder implements BiConsumer<String, String> {
             case "retry-after" -> 6;
             case "user-agent" -> 7;
             case "date" -> 8;
+            case "tpay-account" -> 9;
             default -> NOT_REPEATING;
         };
     }

@@ -4,7 +4,9 @@ import io.netty.channel.Channel;
 import io.netty.handler.codec.http2.Http2Error;
 import io.netty.handler.codec.http2.Http2Settings;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** Makes calls over one HTTP/2 connection. */
 final class Http2ClientConnection extends Http2Session<Call> implements ClientConnection {
@@ -16,6 +18,7 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
 
     private final Origin origin;
     private final Owner owner;
+    private final RestingCalls resting;
     private int streamsMax;
     private int nextStreamId = 1;
     private boolean opening = true;
@@ -29,10 +32,11 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
     /** No call is due before this, so most sweeps skip the streams. */
     private long earliestDeadlineNs = Long.MAX_VALUE;
 
-    Http2ClientConnection(Channel channel, Origin origin, boolean usesHuffman, Owner owner) {
+    Http2ClientConnection(Channel channel, Origin origin, boolean usesHuffman, Executor guard, Owner owner) {
         super(channel, usesHuffman);
         this.origin = origin;
         this.owner = owner;
+        resting = new RestingCalls(guard, call -> streams.put(call.id, call));
     }
 
     @Override
@@ -58,7 +62,23 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
 
     @Override
     public boolean hasRoom() {
-        return streams.size() < streamsMax && !draining && blocked.isEmpty() && channel.isWritable();
+        return openCalls() < streamsMax && !draining && blocked.isEmpty() && channel.isWritable();
+    }
+
+    private int openCalls() {
+        return streams.size() + resting.size();
+    }
+
+    @Override
+    @Nullable
+    Call find(int streamId) {
+        resting.wake(streamId);
+        return streams.get(streamId);
+    }
+
+    @Override
+    public int prefetch(int streamId) {
+        return resting.prefetch(streamId);
     }
 
     @Override
@@ -67,7 +87,6 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
         nextStreamId += 2;
         usedSinceSweep = true;
         draining = nextStreamId > LAST_STREAM_ID;
-        streams.put(call.id, call);
         earliestDeadlineNs = Math.min(earliestDeadlineNs, call.deadlineNs);
         headerBlock.accept(":method", request.method());
         headerBlock.accept(":scheme", origin.scheme());
@@ -82,6 +101,11 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
         request.headers().forEach(headerBlock);
         writer.flushWithin(HttpClient.UNWRITTEN_MS_MAX);
         send(call, request.body());
+        if (call.unsentBytes() > 0) {
+            streams.put(call.id, call);
+        } else {
+            resting.add(call);
+        }
     }
 
     @Override
@@ -103,7 +127,7 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
 
     @Override
     public void onHeaders(int streamId, Http2Head headers, boolean endStream) {
-        Call call = streams.get(streamId);
+        Call call = find(streamId);
         if (call == null) {
             return;
         }
@@ -148,7 +172,7 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
 
     @Override
     void onMalformed(int streamId) {
-        Call call = streams.get(streamId);
+        Call call = find(streamId);
         if (call != null) {
             fail(call, Response.NO_ANSWER);
         }
@@ -167,7 +191,7 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
 
     @Override
     public void onReset(int streamId, long errorCode) {
-        Call call = streams.get(streamId);
+        Call call = find(streamId);
         if (call != null) {
             fail(call, errorCode == Http2Error.REFUSED_STREAM.code() ? Response.NOT_SENT : Response.NO_ANSWER);
         }
@@ -195,6 +219,7 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
 
     private void failAbove(int streamId, Response how) {
         draining = true;
+        resting.wakeThoseDueBy(Long.MAX_VALUE);
         for (Call call : List.copyOf(streams.values())) {
             if (call.id > streamId) {
                 fail(call, how);
@@ -215,7 +240,7 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
         if (earliestDeadlineNs <= nowNs) {
             cancelOverdue(nowNs);
         }
-        if (usedSinceSweep || !streams.isEmpty()) {
+        if (usedSinceSweep || openCalls() > 0) {
             usedSinceSweep = false;
             usedAtNs = nowNs;
         }
@@ -225,7 +250,7 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
             quietSinceNs = nowNs;
         }
         dead = pinged && nowNs - quietSinceNs > PING_TIMEOUT_NS;
-        if (dead || (streams.isEmpty() && (draining || nowNs - usedAtNs > IDLE_NS))) {
+        if (dead || (openCalls() == 0 && (draining || nowNs - usedAtNs > IDLE_NS))) {
             channel.close();
         } else if (!pinged && nowNs - quietSinceNs > PING_AFTER_NS && (opening || usedAtNs >= quietSinceNs)) {
             pinged = true;
@@ -235,7 +260,7 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
     }
 
     private void cancelOverdue(long nowNs) {
-        earliestDeadlineNs = Long.MAX_VALUE;
+        earliestDeadlineNs = resting.wakeThoseDueBy(nowNs);
         for (Call call : List.copyOf(streams.values())) {
             if (call.deadlineNs <= nowNs) {
                 cancel(call);

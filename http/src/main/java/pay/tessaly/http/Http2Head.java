@@ -48,8 +48,8 @@ final class Http2Head implements Headers {
             case METHOD -> method = value;
             case SCHEME -> scheme = value;
             case PATH -> path = value;
-            case STATUS -> status = value.length() == 3 ? (int) number(value) : NOT_A_NUMBER;
-            case CONTENT_LENGTH -> contentLength = contentLength == NO_LENGTH ? number(value) : contentLength;
+            case STATUS -> status = (int) field.number();
+            case CONTENT_LENGTH -> contentLength = contentLength == NO_LENGTH ? field.number() : contentLength;
             case TE -> isMalformed = !value.equalsIgnoreCase("trailers");
             case FORBIDDEN -> isMalformed = true;
             case AUTHORITY, PROTOCOL, ORDINARY -> {}
@@ -63,14 +63,6 @@ final class Http2Head implements Headers {
         }
         namesAndValues[end++] = name;
         namesAndValues[end++] = value;
-    }
-
-    private static long number(String digits) {
-        try {
-            return Math.max(NOT_A_NUMBER, Long.parseLong(digits));
-        } catch (NumberFormatException _) {
-            return NOT_A_NUMBER;
-        }
     }
 
     @Override

@@ -14,6 +14,7 @@ import io.netty.util.collection.IntObjectMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What both ends of an HTTP/2 connection do alike: settings, pings and flow control. Messages are whole, so a
@@ -76,6 +77,12 @@ abstract class Http2Session<S extends Http2Stream> implements FrameReader.Listen
         }
     }
 
+    /** The stream that an incoming frame is about, if it is open. */
+    @Nullable
+    S find(int streamId) {
+        return streams.get(streamId);
+    }
+
     final void remove(S stream) {
         streams.remove(stream.id);
         if (stream.unsentBytes() > 0) {
@@ -115,7 +122,7 @@ abstract class Http2Session<S extends Http2Stream> implements FrameReader.Listen
             writer.growConnectionWindow(receivedBytes);
             receivedBytes = 0;
         }
-        S stream = streams.get(streamId);
+        S stream = find(streamId);
         if (stream != null) {
             onBody(stream, bytes, from, to, endStream);
         }

@@ -94,7 +94,7 @@ public final class HttpClient implements AutoCloseable {
                     + greatestAgeNs
                     - (http2 ? 0 : ThreadLocalRandom.current().nextLong(greatestAgeNs / 3));
             connection = http2
-                    ? new Http2ClientConnection(channel, dialer.origin(), usesHuffman, this)
+                    ? new Http2ClientConnection(channel, dialer.origin(), usesHuffman, guard, this)
                     : new Http1ClientConnection(channel, dialer.origin(), purpose, this);
         }
 

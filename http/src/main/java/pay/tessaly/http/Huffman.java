@@ -30,11 +30,6 @@ final class Huffman {
     /** By the next eight bits: the length of their first code above its symbol, or 0 if that code is longer. */
     private static final char[] SHORT_CODES = new char[256];
 
-    /** Enough for any two digits or small letters of a UUID. */
-    private static final int PAIR_BITS = 12;
-    /** By the next twelve bits: the length of their first two codes above both symbols, or 0 if those are longer. */
-    private static final int[] PAIRS = new int[1 << PAIR_BITS];
-
     static {
         int code = 0;
         int count = 0;
@@ -53,20 +48,9 @@ final class Huffman {
             CODE_COUNTS[bits] = count;
             code <<= 1;
         }
-        Arrays.setAll(PAIRS, Huffman::pair);
     }
 
     private Huffman() {}
-
-    private static int pair(int start) {
-        int window = start << (Integer.SIZE - PAIR_BITS);
-        int first = SHORT_CODES[window >>> 24];
-        int second = SHORT_CODES[(window << (first >>> 8)) >>> 24];
-        int bits = (first >>> 8) + (second >>> 8);
-        return first == 0 || second == 0 || bits > PAIR_BITS
-                ? 0
-                : (bits << 16) | ((first & 0xFF) << 8) | (second & 0xFF);
-    }
 
     static int decodedBytesMax(int codedBytes) {
         return codedBytes * 8 / BITS_MIN;
@@ -84,14 +68,6 @@ final class Huffman {
                 for (; windowBits <= 56 && at < to; windowBits += 8) {
                     window |= (coded[at++] & 0xFFL) << (56 - windowBits);
                 }
-            }
-            int pair = PAIRS[(int) (window >>> (Long.SIZE - PAIR_BITS))];
-            if (pair != 0 && windowBits >= PAIR_BITS) {
-                text[length++] = (byte) (pair >>> 8);
-                text[length++] = (byte) pair;
-                window <<= pair >>> 16;
-                windowBits -= pair >>> 16;
-                continue;
             }
             int entry = SHORT_CODES[(int) (window >>> 56)];
             int bits = entry == 0 ? longCodeBits(window) : entry >>> 8;

@@ -7,11 +7,13 @@ import pay.tessaly.backoffice.events.Receiver;
 import pay.tessaly.cluster.host.Crossing;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.host.ReactorRoles;
+import pay.tessaly.engine.gateway.Gateway;
 import pay.tessaly.engine.gateway.GatewayLinks;
 import pay.tessaly.engine.gateway.HttpGateway;
 import pay.tessaly.http.HttpClient;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
+import pay.tessaly.http.Ticket;
 
 /** Gives shard reactors HTTP clients whose sockets are on their {@linkplain ReactorRoles front reactors}. Requests and answers cross in batches. */
 public final class Fronts {
@@ -63,11 +65,12 @@ public final class Fronts {
             }
         }
 
-        /** A payment's call gets no further object, since the collector pauses for each that waits for the gateway. */
+        /** A payment's callback stays a {@link Ticket}, since the collector pauses for each object that waits for the gateway. */
         private Consumer<Response> fromTheFront(Consumer<Response> then) {
-            if (then instanceof HttpGateway.AheadReader reader) {
-                reader.returnBy(way.back);
-                return reader;
+            if (then
+                    instanceof
+                    Ticket<?>(HttpGateway.AheadReader reader, Gateway.Listener listener, long first, long second)) {
+                return new Ticket<>(reader.returningBy(way.back), listener, first, second);
             }
             return response -> way.back.execute(() -> then.accept(response));
         }

@@ -20,6 +20,7 @@ import pay.tessaly.engine.json.JsonValue;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
+import pay.tessaly.http.Ticket;
 import pay.tessaly.money.journal.Party;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
@@ -70,10 +71,10 @@ public final class HttpGateway implements Gateway {
         default void close() {}
     }
 
-    /** A callback that can take its answer on the socket's thread, and parse it there. */
-    public interface AheadReader extends Consumer<Response> {
-        /** From now on it throws nothing where it is called, and does all but the parsing through this. */
-        void returnBy(Executor home);
+    /** It can take an answer on the socket's thread, and parse it there. */
+    public interface AheadReader extends Ticket.Office<Listener> {
+        /** For that thread. What it gives throws nothing there, and does all but the parsing through {@code home}. */
+        AheadReader returningBy(Executor home);
     }
 
     private final Endpoint endpoint;
@@ -82,6 +83,9 @@ public final class HttpGateway implements Gateway {
     private final CallTimeouts timeouts;
     private final Supplier<GatewayProfile> profile;
     private final Executor guard;
+    private final List<Reader> readers = OperationRef.Kind.ALL.stream()
+            .map(kind -> new Reader(kind, Runnable::run))
+            .toList();
     private boolean listsCaptures = true;
     private long loggedAtNs = System.nanoTime() - LOG_EVERY_NS;
 
@@ -149,50 +153,52 @@ public final class HttpGateway implements Gateway {
         endpoint.send(
                 new Request("POST", path, headers, body),
                 timeoutMs,
-                new Sent(ref.kind(), Fingerprint.LOCAL.of(call, reference), ticket, listener));
+                new Ticket<>(
+                        readers.get(ref.kind().ordinal()), listener, Fingerprint.LOCAL.of(call, reference), ticket));
     }
 
-    /** All that a call keeps here while the gateway works. It is one object, since the collector pauses for each. */
-    private final class Sent implements AheadReader {
+    /** Takes the answers to all calls of one kind, so that a call keeps only its {@link Ticket} while the gateway works. */
+    private final class Reader implements AheadReader {
         private final OperationRef.Kind kind;
-        private final long expected;
-        private final long ticket;
-        private final Listener listener;
-        private Executor home = Runnable::run;
+        private final Executor home;
 
-        Sent(OperationRef.Kind kind, long expected, long ticket, Listener listener) {
+        /** Only the socket's thread uses it. */
+        private @Nullable Reader ahead;
+
+        Reader(OperationRef.Kind kind, Executor home) {
             this.kind = kind;
-            this.expected = expected;
-            this.ticket = ticket;
-            this.listener = listener;
+            this.home = home;
         }
 
         @Override
-        public void accept(Response response) {
-            GatewayResult result = tryToRead(response);
-            home.execute(() ->
-                    take(kind, Purpose.CREATE, response, result == null ? this::read : _ -> result, this::answer));
-        }
-
-        private void answer(GatewayResult result) {
-            listener.onAnswer(ticket, result);
+        public void answer(Listener listener, long expected, long ticket, Response response) {
+            GatewayResult read = tryToRead(response, expected);
+            home.execute(() -> take(
+                    kind,
+                    Purpose.CREATE,
+                    response,
+                    body -> read == null ? read(body, expected) : read,
+                    result -> listener.onAnswer(ticket, result)));
         }
 
         @Override
-        public void returnBy(Executor way) {
-            home = way;
+        public AheadReader returningBy(Executor way) {
+            if (ahead == null || !ahead.home.equals(way)) {
+                ahead = new Reader(kind, way);
+            }
+            return ahead;
         }
 
-        private @Nullable GatewayResult tryToRead(Response response) {
+        private static @Nullable GatewayResult tryToRead(Response response, long expected) {
             try {
-                return response.status() == 200 ? read(response.body()) : null;
+                return response.status() == 200 ? read(response.body(), expected) : null;
             } catch (RuntimeException _) {
                 // It is read again inside the bulkhead, where the fault is reported.
                 return null;
             }
         }
 
-        private GatewayResult read(byte[] body) {
+        private static GatewayResult read(byte[] body, long expected) {
             return HttpAnswers.match(HttpAnswers.operation(body), Fingerprint.LOCAL, expected);
         }
     }
