@@ -29,7 +29,8 @@ public record CardCheck(Exchange exchange) {
     }
 
     private void check(String field, String text, BareNumbers... bare) {
-        if (CardNumbers.occursIn(text) || (isStrict() && CardNumbers.occursInRarerForm(text, bare))) {
+        if (needsCheck(text)
+                && (CardNumbers.occursIn(text) || (isStrict() && CardNumbers.occursInRarerForm(text, bare)))) {
             throw refusal(field);
         }
     }
@@ -64,20 +65,23 @@ public record CardCheck(Exchange exchange) {
      * @param then gets the rule that refuses any other whose id is a card number
      */
     public void sellers(List<String> sellers, Consumer<Runnable> then) {
-        List<String> suspects = sellers.stream()
-                .filter(seller -> isStrict() && Party.isSeller(seller) && CardNumbers.occursIn(seller))
-                .toList();
-        if (suspects.isEmpty()) {
-            then.accept(() -> {});
-            return;
+        for (int each = 0; each < sellers.size(); each++) {
+            String seller = sellers.get(each);
+            if (CardNumbers.occursIn(seller) && Party.isSeller(seller) && isStrict()) {
+                requireAccount(seller, sellers.subList(each + 1, sellers.size()), then);
+                return;
+            }
         }
-        String first = suspects.getFirst();
+        then.accept(() -> {});
+    }
+
+    private void requireAccount(String first, List<String> rest, Consumer<Runnable> then) {
         exchange.read(
                 exchange.placement().owner(ShardKinds.LEDGER, first),
                 new Query.OfLedger(new LedgerQuery.SellerBalances(first)),
                 currencies -> {
                     if (currencies.count() > 0) {
-                        sellers(suspects.subList(1, suspects.size()), then);
+                        sellers(rest, then);
                     } else {
                         then.accept(() -> {
                             throw refusal("a new seller's id");

@@ -163,16 +163,15 @@ final class CardNumbers {
 
     /** A quick test that nearly every checkout's ids and texts fail, which spares them the patterns. */
     static boolean mayOccurIn(String text) {
-        return text.length() >= MIN_DIGITS && hasEnoughDigits(text);
+        return text.length() >= MIN_DIGITS && !StandardIds.isUuid(text) && hasEnoughDigits(text);
     }
 
     /** An escape's letters part no digits. */
     private static boolean hasEnoughDigits(String text) {
         int digits = 0;
         int escapeEnd = 0;
-        char[] characters = text.toCharArray();
-        for (int i = 0; i < characters.length && digits < MIN_DIGITS; i++) {
-            char next = characters[i];
+        for (int i = 0; i < text.length() && digits < MIN_DIGITS; i++) {
+            char next = text.charAt(i);
             int sort = next < ASCII_SORTS.length ? ASCII_SORTS[next] : sortOf(text.codePointAt(i));
             escapeEnd = next == '%' || next == '\\' ? i + "%2C".length() : escapeEnd;
             // A mask, since no processor can foresee whether a UUID's next character is a letter.

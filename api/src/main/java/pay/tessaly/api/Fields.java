@@ -139,6 +139,11 @@ public final class Fields {
         return Valid.currency(name, text(name));
     }
 
+    /** @param wanted what the error says that it must be */
+    public long timeMs(String name, String wanted) {
+        return Times.timeMs(() -> nameOf(name), text(name), wanted);
+    }
+
     public long amount(String name) {
         return whole(name, 1, Split.MAX_AMOUNT);
     }

@@ -1,5 +1,6 @@
 package pay.tessaly.api;
 
+import java.util.HexFormat;
 import java.util.regex.Pattern;
 
 /**
@@ -8,6 +9,8 @@ import java.util.regex.Pattern;
  */
 final class StandardIds {
     private static final String UUID = "(?<![0-9])\\p{XDigit}{8}(?:-\\p{XDigit}{4}){3}-\\p{XDigit}{12}(?![0-9])";
+
+    private static final String UUID_FORM = "xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx";
 
     /** An ObjectId, or a UUID without dashes, a trace id or a hash. */
     private static final String HEXADECIMAL = "\\p{XDigit}{24}|\\p{XDigit}{32,}";
@@ -22,6 +25,18 @@ final class StandardIds {
             "%s|(?<!\\p{Alnum})(?:%s|%s|%s)(?!\\p{Alnum})".formatted(UUID, HEXADECIMAL, SHORT_HEXADECIMAL, ULID));
 
     private StandardIds() {}
+
+    /** Whether the whole text is one, so that {@link #mask} would leave no digit. One in four has as many in a row as a card. */
+    static boolean isUuid(String text) {
+        if (text.length() != UUID_FORM.length()) {
+            return false;
+        }
+        boolean fits = true;
+        for (int at = 0; at < UUID_FORM.length(); at++) {
+            fits &= UUID_FORM.charAt(at) == '-' ? text.charAt(at) == '-' : HexFormat.isHexDigit(text.charAt(at));
+        }
+        return fits;
+    }
 
     /** The text with a plain word in place of each such id. */
     static String mask(String text) {

@@ -4,6 +4,7 @@ import java.time.DateTimeException;
 import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.util.function.Supplier;
 import pay.tessaly.money.statement.Span;
 
 /** Dates and times in requests. A date is a day in UTC. */
@@ -65,17 +66,22 @@ public final class Times {
 
     /** Entries have whole milliseconds, so a time between two of them belongs to the later. */
     public static long timeMs(String field, String text, String wanted) {
+        return timeMs(() -> field, text, wanted);
+    }
+
+    static long timeMs(Supplier<String> field, String text, String wanted) {
         WrittenTime time = WrittenTime.parse(text);
         if (time == null) {
-            throw Problem.invalid(field, "must be " + wanted);
+            throw Problem.invalid(field.get(), "must be " + wanted);
         }
         if (!time.hasOffset()) {
-            throw Problem.invalid(field, "needs Z or an offset from UTC at its end, as in 2026-12-31T09:30:00+01:00");
+            throw Problem.invalid(
+                    field.get(), "needs Z or an offset from UTC at its end, as in 2026-12-31T09:30:00+01:00");
         }
         try {
             return time.toInstant().plusNanos(999_999).toEpochMilli();
         } catch (DateTimeException _) {
-            throw Problem.invalid(field, "has a day, a time of day or an offset that doesn't exist");
+            throw Problem.invalid(field.get(), "has a day, a time of day or an offset that doesn't exist");
         }
     }
 

@@ -327,6 +327,23 @@ class CardNumbersTest {
         assertThat(found).isGreaterThan(1000);
     }
 
+    /** A text that skips the patterns as a UUID must be one that they would find nothing in. */
+    @Test
+    void whatPassesAsAUuidIsMaskedWhole() {
+        Random random = new Random(1);
+        int uuids = 0;
+        for (int round = 0; round < 20_000; round++) {
+            var text = new StringBuilder(new UUID(random.nextLong(), random.nextLong()).toString());
+            text.setCharAt(random.nextInt(text.length()), "-09afAFgG /\u0660".charAt(random.nextInt(12)));
+            if (StandardIds.isUuid(text.toString())) {
+                uuids++;
+                assertThat(StandardIds.mask(text.toString())).isEqualTo("id");
+            }
+        }
+        assertThat(uuids).isBetween(5000, 15_000);
+        assertThat(isRefused("4242-4242-4242-4242-abcdefabcdefabcd")).isTrue();
+    }
+
     @Test
     void phoneNumbersAndHashesPass() {
         Random random = new Random(1);

@@ -62,8 +62,7 @@ final class LegFields {
     }
 
     /** A gift card's own number would make an account of its own, and be kept for ever. */
-    static void requireNoCardNumber(Order order, CardCheck cards) {
-        List<Order.Leg> legs = order.legs();
+    static void requireNoCardNumber(List<Order.Leg> legs, CardCheck cards) {
         for (int leg = 0; leg < legs.size(); leg++) {
             String party = legs.get(leg).seller();
             if (Party.isPlatform(party)) {

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Fields;
-import pay.tessaly.api.Times;
 import pay.tessaly.money.journal.Deferral;
 
 /** Reads when an order's legs become payable. */
@@ -38,7 +37,7 @@ final class PayableFields {
     }
 
     private static long timeMs(Fields leg) {
-        long atMs = Times.timeMs(leg.nameOf(AT), leg.text(AT), "a time such as 2027-01-31T09:30:00Z");
+        long atMs = leg.timeMs(AT, "a time such as 2027-01-31T09:30:00Z");
         if (atMs < EARLIEST.toEpochMilli() || atMs > LATEST.toEpochMilli()) {
             throw leg.invalid(AT, "must be in the years 2000 to 9998");
         }

@@ -120,7 +120,8 @@ public final class PaymentRoutes {
             return;
         }
         Fields body = exchange.body(ORDER_FIELDS);
-        Order plain = order(exchange, body);
+        OrderFields asked = OrderFields.read(exchange, body);
+        Order plain = asked.order();
         List<PaymentMethod> methods = GatewayJson.methods(exchange, body);
         if (!body.has("payment_method") && methods.isEmpty() && plain.needsCard()) {
             throw body.invalid("payment_method", "is missing, and is needed unless funding pays every leg whole");
@@ -139,13 +140,13 @@ public final class PaymentRoutes {
         }
         CardCheck cards = new CardCheck(exchange);
         Runnable rules = () -> {
-            Valid.requireInUse("currency", order.currency());
+            Valid.requireInUse("currency", asked.currency());
             cards.text("id", exchange.target().segment(3));
-            cards.text("shopper", order.shopper());
-            cards.token("payment_method", order.paymentMethod());
+            cards.text("shopper", asked.shopper());
+            cards.token("payment_method", asked.paymentMethod());
             methods.forEach(method -> cards.token("a token of " + GatewayJson.METHODS, method.token()));
-            Notes.requireNoCardNumber(order.metadata(), cards);
-            LegFields.requireNoCardNumber(order, cards);
+            Notes.requireNoCardNumber(asked.metadata(), cards);
+            LegFields.requireNoCardNumber(asked.legs(), cards);
             ThreeDSecure allowed = order.threeDSecure();
             if (allowed != null) {
                 cards.newlyChecked("return_url", allowed.returnUrl());
@@ -154,7 +155,7 @@ public final class PaymentRoutes {
         var submit = new CheckoutCommand.Submit(
                 exchange.target().segment(3), order, originOfOrder(exchange, methods), false);
         cards.sellers(
-                order.legs().stream().map(Order.Leg::seller).toList(),
+                asked.sellers(),
                 ofSellers -> call.checkIfNew(
                         () -> {
                             rules.run();
@@ -162,22 +163,6 @@ public final class PaymentRoutes {
                         },
                         saved -> saved.order().meansSameAs(order),
                         () -> call.write(submit, resent)));
-    }
-
-    private static Order order(Exchange exchange, Fields body) {
-        String capture = body.has("capture") ? body.text("capture") : "automatic";
-        if (!capture.equals("automatic") && !capture.equals("manual")) {
-            throw body.invalid("capture", "must be automatic or manual");
-        }
-        String shopper = body.id("shopper");
-        String currency = body.currency("currency");
-        String paymentMethod =
-                body.has("payment_method") ? Valid.paymentMethod("payment_method", body.text("payment_method")) : "";
-        int timeoutS = (int) body.whole("timeout_s", 1, Integer.MAX_VALUE, Order.DEFAULT_TIMEOUT_S);
-        List<Fields> legs = body.objects("legs", Order.MAX_LEGS, LegFields.ALL);
-        return new Order(shopper, currency, paymentMethod, timeoutS, capture.equals("manual"), LegFields.read(legs))
-                .with(Notes.metadata(exchange, body))
-                .withDeferrals(PayableFields.of(legs));
     }
 
     /** For a command that moves no money, and has only the checkout's id. */

@@ -24,7 +24,7 @@ final class JsonReader {
     private static final int END = -1;
     private static final byte[] BYTE_ORDER_MARK = "\uFEFF".getBytes(UTF_8);
 
-    /** A name of up to 16 bytes, with its first eight and its last. */
+    /** A name of up to 16 bytes, with its first eight and its last. Its text is interned, so that it equals a constant at once. */
     private record Name(long head, long tail, int length, String text) {}
 
     /** The same few names come again and again. Threads may race here, since the values are immutable. */
@@ -177,7 +177,7 @@ final class JsonReader {
         int slot = (int) (((head + 31 * tail) * 0x9E3779B97F4A7C15L) >>> 52);
         Name name = NAMES[slot];
         if (name == null || name.head != head || name.tail != tail || name.length != length) {
-            name = new Name(head, tail, length, new String(bytes, from, length, ISO_8859_1));
+            name = new Name(head, tail, length, new String(bytes, from, length, ISO_8859_1).intern());
             NAMES[slot] = name;
         }
         return name.text;

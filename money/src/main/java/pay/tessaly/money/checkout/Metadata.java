@@ -1,6 +1,5 @@
 package pay.tessaly.money.checkout;
 
-import java.util.Arrays;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -21,22 +20,21 @@ public final class Metadata implements Encodable {
 
     public static final Metadata NONE = new Metadata(Map.of());
 
-    private final byte[] bytes;
+    private final Text form;
 
     public Metadata(Map<String, String> pairs) {
-        this(new Encoder(256)
-                .list(
-                        new TreeMap<>(pairs).entrySet(),
-                        (pair, to) -> to.text(pair.getKey()).text(pair.getValue()))
-                .toBytes());
+        Encoder out = new Encoder(256).number(pairs.size());
+        new TreeMap<>(pairs).forEach((name, value) -> out.text(name).text(value));
+        form = new Text(out.array(), 0, out.size());
     }
 
-    private Metadata(byte[] bytes) {
-        this.bytes = bytes;
+    /** For bytes that have been checked, and never change. */
+    Metadata(Text form) {
+        this.form = form;
     }
 
     public boolean isEmpty() {
-        return bytes[0] == 0;
+        return form.bytes()[form.from()] == 0;
     }
 
     public void forEach(BiConsumer<String, String> nameAndValue) {
@@ -44,7 +42,7 @@ public final class Metadata implements Encodable {
     }
 
     public void forEachText(BiConsumer<Text, Text> nameAndValue) {
-        Decoder in = new Decoder(bytes);
+        Decoder in = new Decoder(form.bytes(), form.from(), form.from() + form.length());
         for (int left = in.count(); left > 0; left--) {
             nameAndValue.accept(in.slice(), in.slice());
         }
@@ -52,13 +50,14 @@ public final class Metadata implements Encodable {
 
     @Override
     public void write(Encoder out) {
-        out.raw(bytes, 0, bytes.length);
+        out.raw(form.bytes(), form.from(), form.length());
     }
 
     static Metadata read(Decoder in) {
         Decoder start = in.fork();
         skip(in);
-        return new Metadata(start.take(start.remaining() - in.remaining()).rest());
+        byte[] bytes = start.take(start.remaining() - in.remaining()).rest();
+        return new Metadata(new Text(bytes, 0, bytes.length));
     }
 
     static void skip(Decoder in) {
@@ -69,11 +68,11 @@ public final class Metadata implements Encodable {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof Metadata labels && Arrays.equals(bytes, labels.bytes);
+        return other instanceof Metadata labels && form.equals(labels.form);
     }
 
     @Override
     public int hashCode() {
-        return Arrays.hashCode(bytes);
+        return form.hashCode();
     }
 }

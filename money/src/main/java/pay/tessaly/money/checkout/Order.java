@@ -74,7 +74,8 @@ public final class Order implements Encodable {
         }
     }
 
-    // The index has these words for each leg, and then the places of the metadata and of what follows the deferrals.
+    // The index has these words for each leg, and then the places of the metadata, of the deferrals and of what follows
+    // them.
     private static final int SELLER_AT = 0;
     private static final int AMOUNT = 1;
     private static final int FEE = 2;
@@ -276,7 +277,7 @@ public final class Order implements Encodable {
 
     private long[] makeIndex() {
         int end = WORDS_OF_A_LEG * legCount;
-        long[] words = new long[end + 2];
+        long[] words = new long[end + 3];
         Decoder in = at(legsAt);
         in.count();
         for (int at = 0; at < end; at += WORDS_OF_A_LEG) {
@@ -292,21 +293,18 @@ public final class Order implements Encodable {
         if (has(HAS_METADATA)) {
             Metadata.skip(in);
         }
+        words[end + 1] = placeOf(in);
         for (int at = 0; has(HAS_DEFERRALS) && at < end; at += WORDS_OF_A_LEG) {
             words[at + DEFERRAL_AT] = placeOf(in);
             in.number();
         }
-        words[end + 1] = placeOf(in);
+        words[end + 2] = placeOf(in);
         index = words;
         return words;
     }
 
-    private Decoder atMetadata() {
-        return at(word(legCount, 0));
-    }
-
     private Decoder afterDeferrals() {
-        return at(word(legCount, 1));
+        return at(word(legCount, 2));
     }
 
     private Map<String, @Nullable Deferral> deferralsBySeller() {
@@ -420,7 +418,11 @@ public final class Order implements Encodable {
     }
 
     public Metadata metadata() {
-        return has(HAS_METADATA) ? Metadata.read(atMetadata()) : Metadata.NONE;
+        if (!has(HAS_METADATA)) {
+            return Metadata.NONE;
+        }
+        int start = (int) word(legCount, 0);
+        return new Metadata(new Text(bytes, start, (int) word(legCount, 1) - start));
     }
 
     /** Null if its shopper can't be challenged. */
