@@ -49,7 +49,7 @@ public interface ShardHistory {
 
     /**
      * Says which records may leave the local disks. No later command reads one of those, unless the leader has enclosed it. The rule is
-     * a snapshot, which is asked on another thread. A later one allows at least as much.
+     * a snapshot of the image alone, which is asked on another thread, and only about records from before it. A later one allows at least as much.
      */
     @FunctionalInterface
     interface Evictable {

@@ -19,6 +19,8 @@ import pay.tessaly.money.checkout.OldRecords;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.ReleaseEvents;
 import pay.tessaly.money.journal.Balances;
+import pay.tessaly.money.ledger.Ledger;
+import pay.tessaly.money.ledger.OldEntries;
 import pay.tessaly.money.part.AuditLog;
 import pay.tessaly.money.part.EnclosingHistory;
 import pay.tessaly.money.part.Part;
@@ -77,16 +79,18 @@ public final class ShardStates {
     }
 
     /**
-     * Null for a ledger shard; for a child that is filling, which doesn't know its parent's open refunds; and while an earlier
-     * release's bookings are being mended, which reads everything.
+     * Null for a child that is filling, which doesn't know its parent's open refunds, and while an earlier release's bookings are being
+     * mended, which reads everything.
      */
     public static ShardHistory.@Nullable Evictable evictable(ShardState state) {
         Reconciliation reconciliation = state.part(ReconciliationPart.class).state();
+        if (state.ownership().isFilling()
+                || reconciliation.needsMending()
+                || !state.level().atLeast(FeatureLevel.V0_5)) {
+            return null;
+        }
         return reconciliation.books() instanceof CheckoutBooks books
-                        && !state.ownership().isFilling()
-                        && !reconciliation.needsMending()
-                        && state.level().atLeast(FeatureLevel.V0_5)
-                ? OldRecords.of(books.shard())
-                : null;
+                ? new OldRecords(books.shard())
+                : OldEntries.of(state.part(Ledger.class));
     }
 }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.Evicted;
+import pay.tessaly.base.PageScan;
 import pay.tessaly.base.ShardHistory;
 
 /**
@@ -22,9 +22,6 @@ public record EventPage(List<Event> events, long next, boolean more) implements 
 
     /** A full page of the largest checkouts would be more than a shard may answer. */
     private static final int MAX_BYTES = 2 << 20;
-
-    /** A scan that meets an evicted record starts again once that is fetched. Further on it ends its page instead, as the cache is small. */
-    private static final int MAX_RESCANNED_BYTES = 512 << 10;
 
     /** Null if no record starts at that position. */
     static @Nullable EventPage scan(ShardHistory history, long from, int limit) {
@@ -51,18 +48,8 @@ public record EventPage(List<Event> events, long next, boolean more) implements 
         long[] next = {history.end()};
         int[] left = {MAX_RECORDS};
         int[] bytes = {0};
-        boolean valid = history.scan(span.from(), item -> {
-            Event event;
-            try {
-                event = filter.apply(item);
-            } catch (Evicted unfetched) {
-                if (item.position() - span.from() < MAX_RESCANNED_BYTES) {
-                    throw unfetched;
-                }
-
-                next[0] = item.position();
-                return false;
-            }
+        var scan = new PageScan(item -> {
+            Event event = filter.apply(item);
             if (left[0]-- == 0
                     || item.position() >= span.until()
                     || (event != null && (events.size() == limit || bytes[0] >= MAX_BYTES))) {
@@ -76,7 +63,11 @@ public record EventPage(List<Event> events, long next, boolean more) implements 
             }
             return true;
         });
-        return valid ? new EventPage(events, next[0], next[0] < history.end()) : null;
+        if (!scan.run(history, span.from())) {
+            return null;
+        }
+        long end = scan.missedAtOr(next[0]);
+        return new EventPage(events, end, end < history.end());
     }
 
     @Override

@@ -10,11 +10,11 @@ import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.engine.part.Duty;
 import pay.tessaly.engine.split.Redirect;
 import pay.tessaly.money.checkout.ReleaseEvents;
+import pay.tessaly.money.part.ShardState;
 import pay.tessaly.money.pending.Funds;
-import pay.tessaly.money.saga.Ownership;
 
 /** A checkout shard's leader, as it takes releases for {@link ReleaseEvents}. */
-public record ReleaseReceiver(int shard, Ownership ownership, BackupHold backup) implements Duty {
+public record ReleaseReceiver(int shard, ShardState state, BackupHold backup) implements Duty {
     /** A backup has the ledger's image first, which may lack this release. */
     @Override
     public Decision admit(Decoder command) {
@@ -22,10 +22,11 @@ public record ReleaseReceiver(int shard, Ownership ownership, BackupHold backup)
         if (backup.isHolding()) {
             return new Decision.AnswerNow(Answer.unavailable("a backup is taking the shards' images"));
         }
+        state.part(ReleaseEvents.class).keysOf(released).forEach(state.history()::enclose);
         return Decision.commitUnless(
                 released.size() == 1
                         ? Redirect.ifNeeded(
-                                ownership, shard, released.getFirst().checkout())
+                                state.ownership(), shard, released.getFirst().checkout())
                         : null);
     }
 

@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Evicted;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
@@ -18,6 +19,7 @@ import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.journal.GatewayFunds;
 import pay.tessaly.money.journal.Misplaced;
+import pay.tessaly.money.journal.OldSums;
 import pay.tessaly.money.reconcile.MisplacedRows;
 import pay.tessaly.money.saga.Reply;
 
@@ -45,8 +47,7 @@ final class FundsSorter {
 
     void tick() {
         if (!funds.hasCountedAll()) {
-            propose.accept(new FinanceCommand.CountGatewayFunds(
-                    GatewaySettings.count(reactor.view().newest().settings())));
+            Evicted.interrupts(this::countOld);
         }
         if (funds.mayHaveMisplaced() && !asking && !askNext()) {
             List<Misplaced> byFeeds = origins.find();
@@ -55,6 +56,15 @@ final class FundsSorter {
                         Misplaced.sum(Stream.concat(found.stream(), byFeeds.stream()))));
             }
         }
+    }
+
+    private void countOld() {
+        OldSums sums = funds.sumOld();
+        propose.accept(
+                sums != null
+                        ? new FinanceCommand.AddOldSums(sums)
+                        : new FinanceCommand.CountGatewayFunds(
+                                GatewaySettings.count(reactor.view().newest().settings())));
     }
 
     /** Returns false if nobody is left to ask. Entries without an owner are all on one ledger shard. */

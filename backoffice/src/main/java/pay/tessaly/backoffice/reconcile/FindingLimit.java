@@ -13,6 +13,6 @@ final class FindingLimit {
     private FindingLimit() {}
 
     static int in(ShardHistory history) {
-        return history instanceof EnclosingHistory enclosing && enclosing.encloses() ? WITH_EVICTION : USUAL;
+        return history instanceof EnclosingHistory enclosing && enclosing.isTiered() ? WITH_EVICTION : USUAL;
     }
 }

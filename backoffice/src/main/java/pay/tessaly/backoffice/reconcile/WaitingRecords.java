@@ -16,7 +16,6 @@ import pay.tessaly.engine.part.Sideline;
 import pay.tessaly.money.part.CopiedPositions;
 import pay.tessaly.money.reconcile.Booked;
 import pay.tessaly.money.reconcile.Movement;
-import pay.tessaly.money.saga.Stored;
 
 /** Scans a shard's history for the operations that it has made, and keeps those that have yet to meet their row. */
 final class WaitingRecords {
@@ -208,18 +207,16 @@ final class WaitingRecords {
         for (int left = in.count(); left > 0; left--) {
             long key = in.number();
             long position = scanned - in.number();
-            if (keys.books().ownership().isWhole() || isOwn(history.read(position))) {
+            if (keys.books().ownership().isWhole() || mayBeOwn(position)) {
                 positionByKey.put(key, position);
             }
         }
     }
 
-    /** The value of a checkout's record may be evicted, and its key tells as much. */
-    private boolean isOwn(ShardHistory.Item record) {
-        return switch (record.kind()) {
-            case Stored.CHECKOUT, Stored.ENDED_LEG -> keys.books().ownership().owns(Stored.idIn(record.key()));
-            default -> Booked.allOf(record).stream().allMatch(this::isOwn);
-        };
+    /** A leader must start without the store. An evicted record that isn't its own is dropped once it has been fetched. */
+    private boolean mayBeOwn(long position) {
+        ShardHistory.Item record = history.readIfAtHand(position);
+        return record == null || Booked.allOf(record).stream().allMatch(this::isOwn);
     }
 
     /** A parent's progress as its child's. */

@@ -38,6 +38,9 @@ final class Search {
     /** Their pages must all be in the cache at once. */
     private static final int MAX_EVICTED_RECORDS = 100;
 
+    /** So a search recalls about as many evicted records as it shows. */
+    private static final int COST_IF_EVICTED = MAX_RECALLED / MAX_EVICTED_RECORDS;
+
     /** Unpacking more would hold the reactor for longer than that. */
     private static final int MAX_OPEN_CHECKOUTS = 5000;
 
@@ -70,6 +73,7 @@ final class Search {
     private int runs;
     private int records;
     private int evictedRecords;
+    private int unfetchedHits;
 
     /** All from here up has been looked at. */
     private long next;
@@ -104,10 +108,7 @@ final class Search {
         catchUp();
         boolean skipsOpen = term.field() != Term.Field.REFUNDS_OF && shard.openCheckoutCount() > MAX_OPEN_CHECKOUTS;
         boolean isOver = (skipsOpen || visitMemory()) && visitUnstored() && visitRuns();
-        if (!unfetched.isEmpty()) {
-            throw unfetched.getFirst();
-        }
-
+        awaitUnfetched();
         return new Hits(hits, isOver ? Hits.END : next, !skipsOpen && indexer.behindBytes() == 0);
     }
 
@@ -117,6 +118,7 @@ final class Search {
         catchUp();
         boolean knowsAll = collectKeys(0, asOf, recorded) && indexer.behindBytes() <= history.end() - asOf;
         var _ = collectKeys(next, asOf, passed);
+        awaitUnfetched();
         return candidates.stream()
                 .filter(each -> {
                     ShardHistory.Item last = history.find(each.key());
@@ -205,7 +207,7 @@ final class Search {
                 : 0;
         for (Run run : stored.runs().reversed()) {
             if (run.start() < next && run.latestRefundMs() >= refundsFromMs) {
-                if (++runs > MAX_RUNS || !run.visit(history, term.hash(), next, this::visitRecord)) {
+                if (++runs > MAX_RUNS || !visit(run, next, this::visitRecord)) {
                     return false;
                 }
                 next = run.start();
@@ -214,25 +216,51 @@ final class Search {
         return true;
     }
 
+    /** A run whose page has yet to be fetched counts as empty, and the answer is thrown away. */
+    private boolean visit(Run run, long before, LongPredicate visitor) {
+        try {
+            return run.visit(history, term.hash(), before, visitor);
+        } catch (Evicted page) {
+            unfetched.add(page);
+            return true;
+        }
+    }
+
+    private void awaitUnfetched() {
+        if (!unfetched.isEmpty()) {
+            throw unfetched.getFirst();
+        }
+    }
+
+    /** Counts the record if it has to come from the store. */
+    private ShardHistory.Item read(long position) {
+        ShardHistory.Item item = history.readIfAtHand(position);
+        if (item != null) {
+            return item;
+        }
+        evictedRecords++;
+        return history.read(position);
+    }
+
     private boolean visitRecord(long position) {
         if (position >= next || position >= asOf) {
             return true;
         }
-        if (hits.size() + unfetched.size() >= Math.min(query.limit(), MAX_HITS)
+        if (hits.size() + unfetchedHits >= Math.min(query.limit(), MAX_HITS)
                 || ++records > MAX_RECORDS
                 || evictedRecords >= MAX_EVICTED_RECORDS) {
             return false;
         }
         next = position;
-        ShardHistory.Item item = history.read(position);
-        evictedRecords += item.local() == null ? 1 : 0;
         try {
+            ShardHistory.Item item = read(position);
             Encodable subject = isLatest(item) ? requireNonNull(Term.subjectOf(item)) : null;
             if (subject != null && term.isIn(subject)) {
                 add(position, subject);
             }
         } catch (Evicted likelyHit) {
             unfetched.add(likelyHit);
+            unfetchedHits++;
         }
         return true;
     }
@@ -253,9 +281,8 @@ final class Search {
         int[] left = {MAX_RECALLED};
         LongPredicate collect = position -> {
             boolean goesOn = position >= from && --left[0] > 0;
-            ShardHistory.Item item = goesOn ? history.read(position) : null;
-            if (item != null && item.kind() != Stored.LATE_FACT && item.kind() != Stored.SPARE_OPERATION) {
-                keys.add(item.key());
+            if (goesOn) {
+                left[0] -= collectKey(position, keys) ? 0 : COST_IF_EVICTED;
             }
             return goesOn;
         };
@@ -266,12 +293,25 @@ final class Search {
         }
         int runsLeft = MAX_RUNS;
         for (Run run : stored.runs().reversed()) {
-            if (run.start() < before
-                    && (runsLeft-- == 0 || !run.visit(history, term.hash(), before, collect) || run.start() <= from)) {
+            if (run.start() < before && (runsLeft-- == 0 || !visit(run, before, collect) || run.start() <= from)) {
                 break;
             }
         }
         return left[0] > 0 && runsLeft >= 0;
+    }
+
+    /** Returns whether the record was on the disk. */
+    private boolean collectKey(long position, Set<String> keys) {
+        ShardHistory.Item atHand = history.readIfAtHand(position);
+        try {
+            ShardHistory.Item item = atHand != null ? atHand : history.read(position);
+            if (item.kind() != Stored.LATE_FACT && item.kind() != Stored.SPARE_OPERATION) {
+                keys.add(item.key());
+            }
+        } catch (Evicted record) {
+            unfetched.add(record);
+        }
+        return atHand != null;
     }
 
     private void add(long place, Encodable subject) {

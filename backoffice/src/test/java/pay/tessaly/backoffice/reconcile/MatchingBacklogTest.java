@@ -158,7 +158,7 @@ class MatchingBacklogTest {
     @Test
     void findingsThatMayNeedEvictedCheckoutsCommitAFewAtATime() {
         upgrade(FeatureLevel.V0_5);
-        history.setEncloses(true);
+        history.setTiered(true);
         idInFeed = id -> id + "x";
         sell(20, false);
         passUntil(() -> state.breaks().openCount() == 2 * operations);

@@ -9,14 +9,13 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.backoffice.reconcile.ListHistory;
-import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Evicted;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.base.ShardHistory.Item;
 import pay.tessaly.money.saga.Stored;
 
-/** A history whose checkouts can be evicted, with a cache of a few of them. */
+/** A history whose checkouts and search pages can be evicted, with a cache of a few of them. */
 public final class EvictedHistory implements ShardHistory {
     public static final int RECORD_BYTES = 4096;
 
@@ -40,25 +39,24 @@ public final class EvictedHistory implements ShardHistory {
         return answers.getFirst();
     }
 
-    private Item outlined(Item whole) {
-        boolean isLocal = !isEvicted || whole.kind() != Stored.CHECKOUT;
-        return new Item(
-                whole.position() * RECORD_BYTES,
-                whole.next() * RECORD_BYTES,
-                whole.kind(),
-                whole.key(),
-                isLocal ? whole.local() : null,
-                _ -> fetch(whole));
+    private boolean isLocal(Item whole) {
+        return !isEvicted || (whole.kind() != Stored.CHECKOUT && whole.kind() != Stored.SEARCH_PAGE);
     }
 
-    private Decoder fetch(Item whole) {
-        if (!fetched.add(whole.position())) {
-            return whole.fork().value();
+    private Item fetched(Item whole) {
+        if (!isLocal(whole) && fetched.add(whole.position())) {
+            if (fetched.size() > CACHED) {
+                fetched.removeFirst();
+            }
+            throw new Evicted(whole.position(), (arrived, _) -> arrived.run());
         }
-        if (fetched.size() > CACHED) {
-            fetched.removeFirst();
-        }
-        throw new Evicted(whole.position(), (arrived, _) -> arrived.run());
+        return new Item(
+                whole.position() * RECORD_BYTES, whole.next() * RECORD_BYTES, whole.kind(), whole.key(), whole.value());
+    }
+
+    @Override
+    public @Nullable Item readIfAtHand(long position) {
+        return isLocal(all.read(position / RECORD_BYTES)) ? read(position) : null;
     }
 
     @Override
@@ -69,17 +67,17 @@ public final class EvictedHistory implements ShardHistory {
     @Override
     public @Nullable Item find(String key) {
         Item whole = all.find(key);
-        return whole == null ? null : outlined(whole);
+        return whole == null ? null : fetched(whole);
     }
 
     @Override
     public Item read(long position) {
-        return outlined(all.read(position / RECORD_BYTES));
+        return fetched(all.read(position / RECORD_BYTES));
     }
 
     @Override
     public boolean scan(long from, Predicate<Item> visitor) {
-        return all.scan(from / RECORD_BYTES, whole -> visitor.test(outlined(whole)));
+        return all.scan(from / RECORD_BYTES, whole -> visitor.test(fetched(whole)));
     }
 
     @Override

@@ -156,7 +156,7 @@ public final class CheckoutLeader extends SagaLeader {
         if (command instanceof CheckoutCommand.Submit submit) {
             context.history().prefetch(submit.id());
         } else {
-            context.history().enclose(Subjects.of(command));
+            encloseUnlessOpen(Subjects.of(command));
         }
         if (command instanceof CheckoutCommand.Settle(Outcome outcome) && Callback.isNext(in)) {
             return take(Callback.read(outcome, in));
@@ -174,6 +174,13 @@ public final class CheckoutLeader extends SagaLeader {
         return command instanceof CheckoutCommand.Submit submit
                 ? admitCheckout(submit)
                 : Decision.commitUnless(admitOther(command));
+    }
+
+    /** If it ends before the command is applied, its record is still too new to be evicted. */
+    private void encloseUnlessOpen(@Nullable String id) {
+        if (id != null && !orchestrator.isInMemory(id)) {
+            context.history().enclose(id);
+        }
     }
 
     /** Support may search by an operation's id as soon as its callback is answered, and nothing else has saved this one's. */

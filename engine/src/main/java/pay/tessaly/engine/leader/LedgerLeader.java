@@ -20,6 +20,7 @@ import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.journal.Journal;
+import pay.tessaly.money.journal.LegId;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.Outcome;
@@ -115,6 +116,11 @@ public final class LedgerLeader extends SagaLeader {
             return take(Callback.read(outcome, in));
         }
         Answer refusal = screen.refusal(command);
+        if (refusal == null && command instanceof LedgerCommand.Release asked) {
+            Reply repeat =
+                    ledger.pending().repeatOfRelease(new LegId(asked.checkout(), asked.seller()), asked.placedAtMs());
+            return repeat == null ? Decision.COMMIT : new Decision.AnswerOnceCommitted(Answer.ok(repeat::writeReply));
+        }
         return Decision.commitUnless(refusal != null ? refusal : admitPayout(command));
     }
 

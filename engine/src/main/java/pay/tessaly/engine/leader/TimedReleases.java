@@ -25,7 +25,7 @@ final class TimedReleases {
     private static final long HURRY_AT_LAG_MS = 1000;
     private static final int LEGS_A_STEP = 512;
 
-    /** Each may read a hundred entries of its statement. */
+    /** Each may read a few hundred small records. */
     private static final int RESERVES_A_STEP = 2;
 
     private final Reactor reactor;

@@ -75,7 +75,7 @@ public final class ShardLeader implements LeaderRole {
 
     /** Old work comes before the entry, since the next leader can tell only by the level that it is done. */
     private void followCluster() {
-        state.history().setEncloses(isTiered.getAsBoolean());
+        state.history().setTiered(isTiered.getAsBoolean());
         if (oldWork.proceed() && !proposed.atLeast(clusterLevel.get())) {
             proposed = clusterLevel.get();
             leader.propose(proposed::writeMark);

@@ -3,6 +3,7 @@ package pay.tessaly.engine.query;
 import java.util.ArrayList;
 import java.util.List;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.PageScan;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.EntryRecord;
 import pay.tessaly.money.journal.EntryScan;
@@ -41,7 +42,7 @@ public record JournalPage(List<Row> rows, long next, boolean more) {
         long[] next = {from};
         int[] passed = {0};
         boolean[] more = {false};
-        boolean valid = history.scan(from, item -> {
+        var scan = new PageScan(item -> {
             if (EntryRecord.isEntry(item)) {
                 byte[] entry = item.kind() == Stored.JOURNAL_ENTRY
                         ? item.value().rest()
@@ -61,11 +62,11 @@ public record JournalPage(List<Row> rows, long next, boolean more) {
             next[0] = item.next();
             return true;
         });
-        return valid
+        return scan.run(history, from)
                 ? Reply.of(out -> out.list(
                                 rows, (row, to) -> to.number(row.position).bytes(row.entry))
                         .number(next[0])
-                        .flag(more[0]))
+                        .flag(more[0] || scan.hasMissed()))
                 : Verdict.BAD_CURSOR;
     }
 

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.Evicted;
 import pay.tessaly.base.HashSlice;
+import pay.tessaly.base.PageScan;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.part.Part;
 import pay.tessaly.money.part.PartTag;
@@ -49,7 +49,7 @@ record HistoryPiece(long from, long next, Reach reach, List<Copied> records) imp
     /** Null if no record starts where the child says. */
     static @Nullable HistoryPiece of(ShardHistory history, List<Part> parts, Query query) {
         Scan scan = new Scan(parts, query);
-        if (!history.scan(query.from, scan)) {
+        if (!new PageScan(scan).run(history, query.from)) {
             return null;
         }
         boolean atEnd = scan.scanned == 0 || scan.next == history.end();
@@ -72,20 +72,8 @@ record HistoryPiece(long from, long next, Reach reach, List<Copied> records) imp
             next = query.from;
         }
 
-        /** A miss ends the piece, since a scan that began again would need all its pages in the cache at once. */
         @Override
         public boolean test(ShardHistory.Item item) {
-            try {
-                return take(item);
-            } catch (Evicted miss) {
-                if (scanned == 0) {
-                    throw miss;
-                }
-                return false;
-            }
-        }
-
-        private boolean take(ShardHistory.Item item) {
             if (isWanted(item)) {
                 hasHandover = item.kind() == Stored.HANDOVER
                         && HandoverPart.read(item).isLast();

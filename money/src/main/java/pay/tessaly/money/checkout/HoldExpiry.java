@@ -8,7 +8,7 @@ import pay.tessaly.base.FeatureLevel;
  * only at that time.
  */
 final class HoldExpiry {
-    private static final long ASSUMED_LIFE_MS = 7 * 24 * 3_600_000L;
+    static final long ASSUMED_LIFE_MS = 7 * 24 * 3_600_000L;
 
     /** A later time counts as this long after the authorization. */
     private static final long MAX_LIFE_MS = 366 * 24 * 3_600_000L;

@@ -3,38 +3,56 @@ package pay.tessaly.money.checkout;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.saga.PagesInUse;
+import pay.tessaly.money.saga.ParkedSagas;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Stored;
 
 /**
- * Which records of a checkout shard may leave the local disks. Of these, a command reads only a finished checkout, and encloses that. The
- * rest are few or small, and keeping them spares most code from knowing of the store.
- *
- * @param nextDueMs no deadline of a parked checkout is before this
- * @param beingRefunded the checkouts with open refunds, whose outcomes enclose nothing. A later refund restates its checkout, which then stays
+ * Which records of a checkout shard may leave the local disks. A command that looks one of these up encloses it. Any other kind stays,
+ * so a new feature needn't know of eviction.
  */
-public record OldRecords(long nextDueMs, Set<String> beingRefunded) implements ShardHistory.Evictable {
-    public static OldRecords of(Orchestrator shard) {
-        return new OldRecords(
-                Math.min(
-                        shard.parkedHolds().nextDueMs(false),
-                        shard.parkedHolds().nextDueMs(true)),
-                shard.openRefunds().stream()
-                        .map(refund -> Saga.ownerOf(refund.key()))
-                        .collect(Collectors.toSet()));
+public final class OldRecords implements ShardHistory.Evictable {
+    /** Below V0_7 only values leave. Commands there look keys up that they don't enclose, and searches can't wait for their pages. */
+    private final boolean keysLeave;
+
+    /** No deadline of a parked checkout is before this. */
+    private final long nextDueMs;
+
+    private final PagesInUse deadlinePages;
+
+    /** The checkouts with open refunds, whose outcomes enclose nothing. A later refund restates its checkout, which then stays. */
+    private final Set<String> beingRefunded;
+
+    public OldRecords(Orchestrator shard) {
+        ParkedSagas parked = shard.parkedHolds();
+        keysLeave = shard.level().atLeast(FeatureLevel.V0_7);
+        nextDueMs = Math.min(parked.nextDueMs(false), parked.nextDueMs(true));
+        deadlinePages = parked.pagesInUse();
+        beingRefunded = shard.openRefunds().stream()
+                .map(refund -> Saga.ownerOf(refund.key()))
+                .collect(Collectors.toSet());
     }
 
     /** A parked record is done with once it is hidden, or its deadline was taken. A restore, which has no index yet, can tell only the second. */
     @Override
     public boolean test(ShardHistory.Item record, Predicate<String> hasLater) {
         return switch (record.kind()) {
-            case Stored.CHECKOUT -> !beingRefunded.contains(record.key());
+            case Stored.CHECKOUT -> !beingRefunded.contains(record.key()) && !mayHideQueuedRecord(record);
             case Stored.ENDED_LEG, Stored.CHALLENGE_STEP, Stored.RELEASE_EVENT -> true;
             case Stored.PARKED, Stored.NEW_HOLD ->
                 hasLater.test(record.key())
                         || Checkout.read(record.key(), record.value()).dueMs() < nextDueMs;
+            case Stored.SEARCH_PAGE -> keysLeave;
+            case Stored.DEADLINES -> keysLeave && !deadlinePages.has(record.position());
             default -> false;
         };
+    }
+
+    /** A checkout that ends early leaves its deadline behind. The command that takes that must see that the parked record is hidden. */
+    private boolean mayHideQueuedRecord(ShardHistory.Item finished) {
+        return keysLeave && ParkedTimes.lastDueMs(Checkout.read(finished.key(), finished.value())) >= nextDueMs;
     }
 }

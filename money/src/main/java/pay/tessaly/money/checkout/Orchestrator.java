@@ -329,7 +329,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
     }
 
     public boolean isInMemory(String key) {
-        return holderOf(key).findOpen(key) != null;
+        return holderOf(key).isInMemory(key);
     }
 
     /** Of those in memory, as {@link #undecidedCheckouts} and {@link #openCheckoutCount} are. */

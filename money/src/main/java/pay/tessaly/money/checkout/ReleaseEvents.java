@@ -60,6 +60,11 @@ public final class ReleaseEvents implements Part, Splitting {
         return command.list(Funds::read);
     }
 
+    /** The keys that an announcement of these releases looks up. */
+    public Stream<String> keysOf(List<Funds> released) {
+        return hasKeys ? released.stream().map(each -> each.leg().key(KEY_SIGN)) : Stream.empty();
+    }
+
     @Override
     public PartTag tag() {
         return PartTag.RELEASES;

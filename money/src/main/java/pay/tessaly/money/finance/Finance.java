@@ -18,6 +18,7 @@ import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.Loans;
 import pay.tessaly.money.journal.Misplaced;
+import pay.tessaly.money.journal.OldSums;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
@@ -90,6 +91,10 @@ public final class Finance implements Encodable {
                                     each.gateway(), Saga.ownerOf(each.key()), each.currency(), each.amount()));
                     sweeps.setAllAside();
                 }
+                yield Verdict.OK;
+            }
+            case FinanceCommand.AddOldSums(OldSums sums) -> {
+                gatewayFunds.add(sums);
                 yield Verdict.OK;
             }
             case FinanceCommand.MoveMisplaced(List<Misplaced> all) -> {

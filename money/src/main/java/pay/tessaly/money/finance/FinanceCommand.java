@@ -14,6 +14,7 @@ import pay.tessaly.money.journal.GatewayFunds;
 import pay.tessaly.money.journal.Holdings;
 import pay.tessaly.money.journal.Loans;
 import pay.tessaly.money.journal.Misplaced;
+import pay.tessaly.money.journal.OldSums;
 import pay.tessaly.money.saga.GatewaySet;
 import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Requester;
@@ -135,6 +136,13 @@ public sealed interface FinanceCommand extends Encodable {
         @Override
         public FeatureLevel since() {
             return FeatureLevel.V0_5;
+        }
+    }
+
+    record AddOldSums(OldSums sums) implements FinanceCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_7;
         }
     }
 
@@ -270,6 +278,7 @@ public sealed interface FinanceCommand extends Encodable {
             case StopSweep(String run) -> out.number(9).text(run);
             case Advance step -> step.writeTerms(out.number(10));
             case CountGatewayFunds(int gateways) -> out.number(18).number(gateways);
+            case AddOldSums(OldSums sums) -> sums.write(out.number(26));
             case MoveMisplaced(List<Misplaced> all) -> out.number(25).list(all, Misplaced::write);
             case AddSchedule(String id, Schedule.Plan plan, long cronAtMs) -> {
                 plan.write(out.number(11).text(id));
@@ -326,6 +335,7 @@ public sealed interface FinanceCommand extends Encodable {
             case 16 -> new RemitIfHeld(Remit.readTerms(in));
             case 17 -> new ClaimTax(Entry.read(in), HeldTax.Reading.read(in));
             case 18 -> new CountGatewayFunds(in.count());
+            case 26 -> new AddOldSums(OldSums.read(in));
             case 19 -> new ReleaseHoldOnce(ReleaseHold.readTerms(in), in.number());
             case 25 -> new MoveMisplaced(in.list(Misplaced::read));
             case 30 -> new Restored(in.number());

@@ -2,9 +2,12 @@ package pay.tessaly.money.finance;
 
 import static java.util.Objects.requireNonNull;
 
+import it.unimi.dsi.fastutil.objects.Object2LongMap;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,9 +22,8 @@ import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.SellerAccounts;
-import pay.tessaly.money.journal.SellerHistory;
 import pay.tessaly.money.journal.Split;
-import pay.tessaly.money.journal.Totals;
+import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.pending.Funds;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
@@ -33,7 +35,8 @@ import pay.tessaly.money.saga.Verdict;
  * the same command, so no payout sees it in between, and no row is shared.
  *
  * <p>Nothing is stored about a single sale. Money leaves a reserve in the order that it came, so what is due is all that the account
- * had been credited one period ago, less all that has left it since. The seller's statement gives both sums.
+ * had been credited one period ago, less all that has left it since. Each look at a reserve notes its credits in a trail, since the
+ * entries of that time may have left the disk.
  */
 public final class Reserves implements Encodable {
     /** Each takes about 200 bytes of memory. */
@@ -48,13 +51,32 @@ public final class Reserves implements Encodable {
     private static final BigInteger MAX_AMOUNT = BigInteger.valueOf(Split.MAX_AMOUNT);
 
     /** @param dueMs when it is next looked at, or {@link #NEVER} while it is empty */
-    private record Plan(String seller, int bps, long periodMs, long dueMs) {}
+    private record Plan(String seller, int bps, long periodMs, long dueMs) {
+        long pauseMs() {
+            return Math.clamp(periodMs / LOOKS_A_PERIOD, MIN_PAUSE_MS, MAX_PAUSE_MS);
+        }
+    }
+
+    /** All that a reserve had been credited by a time. */
+    private record Credits(long atMs, BigInteger sum) implements Encodable {
+        @Override
+        public void write(Encoder out) {
+            out.number(atMs).bytes(sum.toByteArray());
+        }
+
+        static Credits read(Decoder in) {
+            return new Credits(in.number(), new BigInteger(in.bytes()));
+        }
+    }
 
     private final ShardHistory history;
     private final Journal journal;
     private final Map<String, Plan> plans = new LinkedHashMap<>();
     private final NavigableSet<Plan> byTime =
             new TreeSet<>(Comparator.comparingLong(Plan::dueMs).thenComparing(Plan::seller));
+
+    /** For each seller with a plan, when its reserves were last credited. */
+    private final Object2LongMap<String> lastHeldMs = new Object2LongOpenHashMap<>();
 
     /** Only within one command. */
     private final List<Funds> released = new ArrayList<>();
@@ -157,8 +179,12 @@ public final class Reserves implements Encodable {
         long amount = atMost(wanted, balance(seller, currency, Account.PAYABLE));
         move(kind, seller, currency, checkout, amount, nowMs);
         Plan plan = requireNonNull(plans.get(seller));
+        if (amount > 0) {
+            lastHeldMs.put(seller, journal.closedBeforeMs());
+        }
         if (amount > 0 && plan.dueMs == NEVER) {
-            put(new Plan(seller, plan.bps, plan.periodMs, nowMs + plan.periodMs));
+            noteCredits(seller, currency);
+            put(new Plan(seller, plan.bps, plan.periodMs, nowMs + Math.min(plan.periodMs, plan.pauseMs())));
         }
     }
 
@@ -171,31 +197,51 @@ public final class Reserves implements Encodable {
     Reply releaseDue(int limit, long nowMs) {
         for (int left = limit; left > 0 && nextDueMs() <= nowMs; left--) {
             Plan plan = byTime.removeFirst();
-            boolean hasMore = false;
+            long nextMs = NEVER;
             for (SellerAccounts accounts : journal.balances().of(plan.seller)) {
-                hasMore |= release(plan, accounts.currency(), nowMs);
+                nextMs = Math.min(nextMs, release(plan, accounts.currency(), nowMs));
             }
-            if (hasMore || plan.periodMs > 0) {
-                long pauseMs = Math.clamp(plan.periodMs / LOOKS_A_PERIOD, MIN_PAUSE_MS, MAX_PAUSE_MS);
-                put(new Plan(plan.seller, plan.bps, plan.periodMs, hasMore ? nowMs + pauseMs : NEVER));
+            if (nextMs != NEVER || plan.periodMs > 0) {
+                put(new Plan(plan.seller, plan.bps, plan.periodMs, nextMs));
             } else {
                 plans.remove(plan.seller);
+                lastHeldMs.removeLong(plan.seller);
             }
         }
         return Verdict.OK;
     }
 
-    /** Returns whether anything is left in the reserve. */
-    private boolean release(Plan plan, String currency, long nowMs) {
-        Totals now = journal.sellerTotals(plan.seller, currency);
-        if (now.balance(Account.RESERVE).signum() == 0) {
-            return false;
+    /** Returns when to look again, which is {@link #NEVER} if nothing is left in the reserve. */
+    private long release(Plan plan, String currency, long nowMs) {
+        if (balance(plan.seller, currency, Account.RESERVE).signum() == 0) {
+            return NEVER;
         }
-        SellerHistory entries = journal.history(plan.seller, currency);
-        Totals then = plan.periodMs == 0 ? now : entries.totalsOf(entries.countBefore(nowMs - plan.periodMs + 1));
-        long due = atMost(Split.MAX_AMOUNT, then.credits(Account.RESERVE).subtract(now.debits(Account.RESERVE)));
-        move(EntryKind.RESERVE_RELEASED, plan.seller, currency, "", due, nowMs);
-        return balance(plan.seller, currency, Account.RESERVE).signum() > 0;
+        noteCredits(plan.seller, currency);
+        BigInteger left = journal.sellerTotals(plan.seller, currency).debits(Account.RESERVE);
+        long nextMs = nowMs + plan.pauseMs();
+        for (Credits noted : creditsOf(plan.seller, currency).newestFirst(Credits::read)) {
+            long dueMs = plan.periodMs == 0 ? nowMs : noted.atMs + plan.periodMs;
+            if (dueMs <= nowMs || noted.sum.compareTo(left) <= 0) {
+                long due = atMost(Split.MAX_AMOUNT, noted.sum.subtract(left));
+                move(EntryKind.RESERVE_RELEASED, plan.seller, currency, "", due, nowMs);
+                break;
+            }
+            nextMs = Math.min(nextMs, dueMs);
+        }
+        return balance(plan.seller, currency, Account.RESERVE).signum() > 0 ? nextMs : NEVER;
+    }
+
+    private void noteCredits(String seller, String currency) {
+        Trail trail = creditsOf(seller, currency);
+        BigInteger sum = journal.sellerTotals(seller, currency).credits(Account.RESERVE);
+        Iterator<Credits> earlier = trail.newestFirst(Credits::read).iterator();
+        if (!earlier.hasNext() || !earlier.next().sum.equals(sum)) {
+            trail.add(new Credits(lastHeldMs.getLong(seller), sum));
+        }
+    }
+
+    private Trail creditsOf(String seller, String currency) {
+        return Trail.named(history, "reserve:" + currency + ':' + seller);
     }
 
     private BigInteger balance(String seller, String currency, Account account) {
@@ -221,11 +267,15 @@ public final class Reserves implements Encodable {
                 (plan, to) -> to.text(plan.seller)
                         .number(plan.bps)
                         .number(plan.periodMs)
-                        .number(plan.dueMs));
+                        .number(plan.dueMs)
+                        .number(lastHeldMs.getLong(plan.seller)));
     }
 
     void load(Decoder in) {
-        in.list(from -> new Plan(from.text(), from.count(), from.number(), from.number()))
-                .forEach(this::put);
+        for (int left = in.count(); left > 0; left--) {
+            var plan = new Plan(in.text(), in.count(), in.number(), in.number());
+            put(plan);
+            lastHeldMs.put(plan.seller, in.number());
+        }
     }
 }

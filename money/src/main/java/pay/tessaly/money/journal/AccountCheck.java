@@ -101,6 +101,8 @@ final class AccountCheck {
     /** @param numbers the totals that the replica has for the accounts, which are read past in any case */
     void compare(Name name, Decoder numbers) {
         var stored = SellerAccounts.empty(name.seller(), name.currency()).load(numbers);
+        // It is only a preference, and the entries don't say since when it has been noted.
+        stored.setHome(0);
         if (!owns(name.seller())) {
             return;
         }

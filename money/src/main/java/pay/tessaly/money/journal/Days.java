@@ -45,8 +45,9 @@ final class Days implements Encodable {
             return now;
         }
         Map<String, Totals> byCurrency = new TreeMap<>();
-        ShardHistory.Item item = history.read(next.getValue());
-        for (; item.kind() == Stored.DAY_TOTALS; item = history.read(item.next())) {
+        // These records stay on the disk, while the entry after them may leave.
+        ShardHistory.Item item = history.readIfAtHand(next.getValue());
+        for (; item != null && item.kind() == Stored.DAY_TOTALS; item = history.readIfAtHand(item.next())) {
             byCurrency.put(item.value().text(), Totals.ofAllAccounts().load(item.value()));
         }
         return byCurrency;

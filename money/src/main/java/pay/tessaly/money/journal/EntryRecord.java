@@ -104,7 +104,8 @@ public record EntryRecord(int kind, String key, Encodable tail) {
         if (item.kind() != Stored.DEFERRAL) {
             return read(item);
         }
-        long backBytes = item.value().number();
+        Decoder in = item.value();
+        long backBytes = in.number();
         PostedEntry sale = sales.apply(item.position() - backBytes);
         Entry sold = sale.entry();
         return new PostedEntry(
@@ -114,7 +115,7 @@ public record EntryRecord(int kind, String key, Encodable tail) {
                         EntryKind.FUNDS_DEFERRED,
                         new LegId(sold.checkout(), sold.seller()),
                         sold.currency(),
-                        item.value().number()));
+                        in.number()));
     }
 
     /** For any entry but a {@link #DEFERRAL}. */

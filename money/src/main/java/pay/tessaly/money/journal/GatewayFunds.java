@@ -1,12 +1,12 @@
 package pay.tessaly.money.journal;
 
 import java.math.BigInteger;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -44,7 +44,7 @@ public final class GatewayFunds implements Encodable {
 
     private final Loans loans = new Loans();
 
-    private final Map<String, List<Totals>> posted = new TreeMap<>();
+    private final GatewayTotals posted = new GatewayTotals();
 
     /** How many an owner's hash chooses among. It is 0 until counting begins. From then on each entry counts as it is posted. */
     private int gateways;
@@ -86,8 +86,8 @@ public final class GatewayFunds implements Encodable {
         if (mayHaveMisplaced()) {
             hasMovedMisplaced = true;
             for (Misplaced each : all) {
-                postedAt(each.currency(), 0).takeBack(each.posting());
-                postedAt(each.currency(), each.place()).post(each.posting());
+                posted.at(each.currency(), 0).takeBack(each.posting());
+                posted.at(each.currency(), each.place()).post(each.posting());
             }
         }
     }
@@ -102,23 +102,61 @@ public final class GatewayFunds implements Encodable {
         return true;
     }
 
-    /** Counts some more of the entries from before the first such call. */
+    /** Begins to count. Below V0_7 it also counts some more of the entries from before the first such call. */
     public void countOld(int gatewayCount) {
         if (gateways == 0) {
             gateways = gatewayCount;
             oldEnd = history.end();
+            oldFrom = shardTotals.get().isEmpty() && leaderCounts() ? oldEnd : oldFrom;
         }
+        if (!leaderCounts()) {
+            oldFrom = readOld(this::count);
+        }
+    }
+
+    /** From V0_7 the old entries may have left the disk. So the leader reads them, and a command brings only their sums. */
+    private boolean leaderCounts() {
+        return level.atLeast(FeatureLevel.V0_7);
+    }
+
+    /** Gives the next of the old entries, and returns where those after them start. */
+    private long readOld(Consumer<Entry> action) {
         int[] left = {RECORDS_PER_STEP};
+        long[] next = {oldFrom};
         EntryScan scan = new EntryScan(history);
         history.scan(oldFrom, item -> {
             if (item.position() < oldEnd && EntryRecord.isEntry(item)) {
-                count(scan.read(item).entry());
+                action.accept(scan.read(item).entry());
             }
-            oldFrom = item.next();
-            return --left[0] > 0 && oldFrom < oldEnd;
+            next[0] = item.next();
+            return --left[0] > 0 && next[0] < oldEnd;
         });
-        if (left[0] > 0) {
-            oldFrom = oldEnd;
+        return left[0] > 0 ? oldEnd : next[0];
+    }
+
+    /**
+     * For the leader: the sums of the next old entries, or null if {@link #countOld} is due instead.
+     *
+     * @throws pay.tessaly.base.Evicted if they have yet to be fetched
+     */
+    public @Nullable OldSums sumOld() {
+        if (!leaderCounts() || claims == null) {
+            return null;
+        }
+        var sums = new GatewayTotals();
+        long next = readOld(entry -> {
+            if (entry.changeOf(Account.CLEARING) != 0) {
+                sums.at(entry.currency(), placeOf(entry, gateways).orElse(0)).post(entry);
+            }
+        });
+        return new OldSums(oldFrom, next, sums);
+    }
+
+    /** Sums that a leader has proposed twice count once. */
+    public void add(OldSums old) {
+        if (old.from() == oldFrom && oldFrom < oldEnd) {
+            posted.add(old.sums());
+            oldFrom = old.next();
         }
     }
 
@@ -129,13 +167,16 @@ public final class GatewayFunds implements Encodable {
             if (claims == null && place.isPresent()) {
                 add(entry.currency(), place.getAsInt(), change);
             }
-            postedAt(entry.currency(), place.orElse(0)).post(entry);
+            posted.at(entry.currency(), place.orElse(0)).post(entry);
         }
     }
 
-    void post(Entry entry) {
+    void post(Entry entry, SellerAccounts seller) {
         if (gateways > 0) {
             count(entry);
+            if (entry.kind() == EntryKind.SALE && storesHomes()) {
+                seller.setHome(placeOf(entry, gateways).orElse(-1) + 1);
+            }
         }
         if (claims != null) {
             claims.count(entry, placeOf(entry, gateways).orElse(0));
@@ -150,14 +191,6 @@ public final class GatewayFunds implements Encodable {
                         && !entry.checkout().isEmpty()
                 ? entry.at(GatewayNumber.usualFor(entry.checkout(), gateways))
                 : entry;
-    }
-
-    private Totals postedAt(String currency, int place) {
-        List<Totals> accounts = posted.computeIfAbsent(currency, _ -> new ArrayList<>());
-        while (accounts.size() <= place) {
-            accounts.add(Totals.ofAllAccounts());
-        }
-        return accounts.get(place);
     }
 
     /** Empty for a fee, bank transfer or break that names neither its gateway nor an owner. */
@@ -199,7 +232,7 @@ public final class GatewayFunds implements Encodable {
     }
 
     private Holdings unclaimed(String currency, Holdings claimed) {
-        List<Totals> accounts = posted.getOrDefault(currency, List.of());
+        List<Totals> accounts = posted.in(currency);
         long[] held = new long[Math.max(1, Math.max(accounts.size(), claimed.gateways()))];
         held[0] = available(shardTotals.get().getOrDefault(currency, Totals.ofAllAccounts()))
                 .longValue();
@@ -229,7 +262,7 @@ public final class GatewayFunds implements Encodable {
 
     /** Gives whether all is counted, and then the totals of each gateway's entries, by its place. */
     public Encodable postedIn(String currency) {
-        return out -> out.flag(isSorted()).list(posted.getOrDefault(currency, List.of()), Totals::write);
+        return out -> out.flag(isSorted()).list(posted.in(currency), Totals::write);
     }
 
     GatewayChoice choice(SellerAccounts seller, long amount, Holdings elsewhere) {
@@ -278,8 +311,17 @@ public final class GatewayFunds implements Encodable {
 
     /** See {@link GatewayChoice#home}. */
     public int homeOf(@Nullable SellerAccounts seller) {
+        if (seller != null && storesHomes()) {
+            // All that a cluster had sold before it got a second gateway was sold at the first.
+            return seller.home() == 0 && gateways == 1 ? 0 : seller.home() - 1;
+        }
         Entry sale = seller == null ? null : latestSale(seller);
         return sale == null ? -1 : placeOf(sale, Math.max(1, gateways)).orElse(-1);
+    }
+
+    /** From V0_7 a seller's last entries may have left the disk, and a payout must not wait for them. */
+    private boolean storesHomes() {
+        return level.atLeast(FeatureLevel.V0_7);
     }
 
     private @Nullable Entry latestSale(SellerAccounts seller) {
@@ -299,7 +341,7 @@ public final class GatewayFunds implements Encodable {
     public void write(Encoder out) {
         out.number(gateways).number(oldFrom).number(oldEnd);
         out.list(byCurrency.keySet(), (currency, to) -> in(currency).write(to.text(currency)));
-        out.list(posted.entrySet(), (each, to) -> to.text(each.getKey()).list(each.getValue(), Totals::write));
+        posted.write(out);
         if (level.atLeast(FeatureLevel.V0_6)) {
             out.flag(hasMovedMisplaced).flag(claims != null);
             if (claims != null) {
@@ -322,11 +364,7 @@ public final class GatewayFunds implements Encodable {
                             .mapToLong(Long::longValue)
                             .toArray());
         }
-        for (int left = in.count(); left > 0; left--) {
-            posted.put(
-                    in.text(),
-                    new ArrayList<>(in.list(from -> Totals.ofAllAccounts().load(from))));
-        }
+        posted.load(in);
         if (level.atLeast(FeatureLevel.V0_6)) {
             hasMovedMisplaced = in.flag();
             claims = in.flag() ? Claims.read(in) : null;

@@ -65,7 +65,7 @@ public final class Journal implements Encodable {
                 record.key(),
                 chain.add(record.kind(), record.key(), out -> record.write(posted, backToSale, out)));
         balances.post(accounts, entry, position);
-        gatewayFunds.post(entry);
+        gatewayFunds.post(entry, accounts);
         if (accounts.isAtMarker()) {
             history.append(Stored.MARKER, accounts.markerKey(), accounts.marker(lastPostedAtMs));
         }

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.PageScan;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.TimeSeries;
@@ -62,6 +63,11 @@ public final class QuarterHours implements Encodable {
             lastTurnover = Standing.in(counted, lastCurrency).at(gateway);
         }
         lastTurnover.count(entry);
+    }
+
+    /** Whether the journal has no entry from before V0_5. */
+    public boolean countsAll() {
+        return lastUncountedMs() == 0;
     }
 
     private long lastUncountedMs() {
@@ -122,7 +128,7 @@ public final class QuarterHours implements Encodable {
         var entries = new EntryScan(history);
         long[] next = {0};
         int[] left = {MAX_RECORDS};
-        history.scan(position == 0 ? journal.startOfDay(Days.of(fromMs)) : position, item -> {
+        var scan = new PageScan(item -> {
             if (left[0]-- == 0) {
                 next[0] = item.position();
                 return false;
@@ -145,7 +151,8 @@ public final class QuarterHours implements Encodable {
             }
             return true;
         });
-        return answer(opening, closing, next[0]);
+        scan.run(history, position == 0 ? journal.startOfDay(Days.of(fromMs)) : position);
+        return answer(opening, closing, scan.missedAtOr(next[0]));
     }
 
     /**
@@ -160,7 +167,7 @@ public final class QuarterHours implements Encodable {
         var entries = new EntryScan(history);
         long[] next = {0};
         int[] left = {MAX_RECORDS};
-        history.scan(position == 0 ? journal.positionBefore(fromMs) : position, item -> {
+        var scan = new PageScan(item -> {
             if (left[0]-- == 0) {
                 next[0] = item.position();
                 return false;
@@ -180,7 +187,8 @@ public final class QuarterHours implements Encodable {
             }
             return posted == null || posted.postedAtMs() < toMs;
         });
-        return answer(opening, closing, next[0]);
+        scan.run(history, position == 0 ? journal.positionBefore(fromMs) : position);
+        return answer(opening, closing, scan.missedAtOr(next[0]));
     }
 
     /** The position of the first quarter hour from this one on that may have such entries, or 0 if the period has none. */

@@ -12,6 +12,12 @@ public final class SellerAccounts implements Encodable {
     private static final int COST_ON_DISK = 10;
     private static final int TOTALS = 2;
 
+    /** The word that counts the entries has the {@link #home} above so many bits. */
+    private static final int ENTRIES_BITS = 48;
+
+    /** In the binary form, from V0_7, in a cluster with several gateways. */
+    private static final int HOME_FOLLOWS = 126;
+
     /** A row that has room for the pending account ends with its {@link #lastDeferredSale}. */
     static final int WORDS = TOTALS + Totals.SELLER_WORDS + 1;
 
@@ -134,7 +140,16 @@ public final class SellerAccounts implements Encodable {
     }
 
     public long entries() {
-        return words[start + ENTRIES];
+        return words[start + ENTRIES] & ((1L << ENTRIES_BITS) - 1);
+    }
+
+    /** The number of the gateway that took the latest sale, or 0 if none was noted. */
+    int home() {
+        return (int) (words[start + ENTRIES] >>> ENTRIES_BITS);
+    }
+
+    void setHome(int gatewayNumber) {
+        words[start + ENTRIES] = entries() | (long) gatewayNumber << ENTRIES_BITS;
     }
 
     long lastPosition() {
@@ -148,6 +163,9 @@ public final class SellerAccounts implements Encodable {
 
     void writeNumbers(Encoder out) {
         out.number(entries()).number(lastPosition());
+        if (home() != 0) {
+            out.number(HOME_FOLLOWS).number(home());
+        }
         if (lastDeferredSale() != 0) {
             out.number(DEFERRED_SALE_FOLLOWS).number(lastPosition() - lastDeferredSale());
         }
@@ -158,6 +176,9 @@ public final class SellerAccounts implements Encodable {
     static int widthFor(Decoder numbers) {
         numbers.number();
         numbers.number();
+        if (numbers.skipIf(HOME_FOLLOWS)) {
+            numbers.number();
+        }
         boolean hasDeferredSale = numbers.skipIf(DEFERRED_SALE_FOLLOWS);
         if (hasDeferredSale) {
             numbers.number();
@@ -173,6 +194,9 @@ public final class SellerAccounts implements Encodable {
     SellerAccounts load(Decoder in) {
         words[start + ENTRIES] = in.number();
         words[start + LAST_POSITION] = in.number();
+        if (in.skipIf(HOME_FOLLOWS)) {
+            setHome(in.count());
+        }
         if (in.skipIf(DEFERRED_SALE_FOLLOWS)) {
             listDeferredSale(lastPosition() - in.number());
         }

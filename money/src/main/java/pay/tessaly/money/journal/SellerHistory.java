@@ -2,8 +2,10 @@ package pay.tessaly.money.journal;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import pay.tessaly.base.Evicted;
 import pay.tessaly.base.ShardHistory;
 
 /** One seller's entries in one currency, numbered from 0 in the order posted. */
@@ -68,7 +70,31 @@ public final class SellerHistory {
         return newestFirst(from, to).toList().reversed();
     }
 
-    /** The same entries, found by walking back from the next marker. It reads only as far as it is consumed. */
+    /**
+     * The entries between two numbers, in the order posted. They are read from the first number towards the second, which may be lower.
+     * Each read gives the next one's position, so evicted entries are fetched one by one. It waits for those up to the next marker,
+     * and leaves the rest out from the first that is missing.
+     */
+    public List<PlacedEntry> sliceAtHand(long start, long end) {
+        List<PlacedEntry> entries = new ArrayList<>();
+        for (long at = start; at != end; ) {
+            long next = end > at
+                    ? Math.min(end, (at / Marker.EVERY + 1) * Marker.EVERY)
+                    : Math.max(end, (at - 1) / Marker.EVERY * Marker.EVERY);
+            try {
+                entries.addAll(end > at ? entries.size() : 0, slice(Math.min(at, next), Math.max(at, next)));
+            } catch (Evicted miss) {
+                if (entries.isEmpty()) {
+                    throw miss;
+                }
+                break;
+            }
+            at = next;
+        }
+        return entries;
+    }
+
+    /** The entries of a {@link #slice}, found by walking back from the next marker. It reads only as far as it is consumed. */
     public Stream<PlacedEntry> newestFirst(long from, long to) {
         if (from >= to) {
             return Stream.empty();

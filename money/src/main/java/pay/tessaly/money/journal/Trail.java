@@ -1,6 +1,7 @@
 package pay.tessaly.money.journal;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -57,11 +58,26 @@ public record Trail(ShardHistory history, String key) {
 
     /** Visits every item, so it is for a short trail. */
     public void forEach(Consumer<Decoder> action) {
-        for (long position = newest(); position != NONE; ) {
-            Decoder link = history.read(position).value();
-            position = link.number();
-            action.accept(link);
-        }
+        newestFirst(Function.identity()).forEach(action);
+    }
+
+    /** It reads only as far as it is iterated. */
+    public <T> Iterable<T> newestFirst(Function<Decoder, T> reader) {
+        return () -> new Iterator<>() {
+            private long position = newest();
+
+            @Override
+            public boolean hasNext() {
+                return position != NONE;
+            }
+
+            @Override
+            public T next() {
+                Decoder link = history.read(position).value();
+                position = link.number();
+                return reader.apply(link);
+            }
+        };
     }
 
     public long newest() {

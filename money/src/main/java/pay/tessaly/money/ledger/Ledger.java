@@ -62,6 +62,9 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
     private final Supplier<? extends Reconciler> reconciler;
     private final OldPayouts.Returns oldReturns;
 
+    /** See {@link OldPayouts#areIndexed}. Since V0_7. */
+    boolean hasIndexedOldPayouts;
+
     /** Knows the payouts that the gateway has paid and this shard lacks. */
     public interface Forgotten {
         /** The id of the break that shows it paid. However that was resolved, the money has left. */
@@ -550,6 +553,9 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
             pending.write(out.number(journal.closedBeforeMs()));
             spoiledKeys.write(out);
         }
+        if (level.atLeast(FeatureLevel.V0_7)) {
+            out.flag(hasIndexedOldPayouts);
+        }
         if (level.atLeast(FeatureLevel.V0_5)) {
             journal.quarterHours().write(out);
         }
@@ -569,6 +575,7 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
             pending.load(in);
             spoiledKeys.load(in);
         }
+        hasIndexedOldPayouts = level.atLeast(FeatureLevel.V0_7) && in.flag();
         if (level.atLeast(FeatureLevel.V0_5)) {
             journal.quarterHours().load(in);
         }

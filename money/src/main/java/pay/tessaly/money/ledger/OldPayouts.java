@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.Saga;
@@ -29,8 +30,15 @@ public record OldPayouts(ShardHistory history, Ledger ledger, Returns returns) {
 
     private static final long OVER = 0;
 
-    /** Without a place, it tries the first step. That ends at once in a ledger that began with 0.5 or later. */
+    /** From V0_7 this reads nothing, since the history's start may have left the disk. */
     public boolean areIndexed() {
+        return ledger.level().atLeast(FeatureLevel.V0_7)
+                ? ledger.journal().quarterHours().countsAll() || ledger.hasIndexedOldPayouts
+                : isOver();
+    }
+
+    /** Without a place, it tries the first step. That ends at once in a ledger that began with 0.5 or later. */
+    private boolean isOver() {
         ShardHistory.Item place = history.find(PLACE);
         List<Runnable> found = new ArrayList<>();
         return place == null
@@ -39,13 +47,17 @@ public record OldPayouts(ShardHistory history, Ledger ledger, Returns returns) {
     }
 
     void step() {
-        if (!areIndexed()) {
+        if (areIndexed()) {
+            return;
+        }
+        if (!isOver()) {
             ShardHistory.Item place = history.find(PLACE);
             List<Runnable> found = new ArrayList<>();
             long next = scan(place == null ? 0 : place.value().number(), found);
             found.forEach(Runnable::run);
             history.append(Stored.LATE_FACT_INDEX, PLACE, out -> out.number(next));
         }
+        ledger.hasIndexedOldPayouts = ledger.level().atLeast(FeatureLevel.V0_7) && isOver();
     }
 
     /** Returns where to go on. */

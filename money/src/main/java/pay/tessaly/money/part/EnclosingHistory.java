@@ -8,50 +8,66 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.saga.Stored;
 
 /**
- * A shard's history, with the finished checkouts that a command <b>encloses</b>. Each replica evicts old checkouts at its own pace, and
- * none may wait for the store while it applies a command. So the leader puts those that the command will read in front of it, evicted or
+ * A shard's history, with the old records that a command <b>encloses</b>. Each replica evicts at its own pace, and none may wait for the
+ * store while it applies a command. So the leader puts the evictable records that the command will look up in front of it, evicted or
  * not. They are the history's own bytes, so a replica does the same with or without them.
  */
 public final class EnclosingHistory implements ShardHistory {
-    /** No part has this number. */
-    private static final int MARK = 125;
+    /** Whole records follow. No part has this number, or the next. */
+    private static final int RECORDS = 123;
+
+    /** Only positions and values follow. It is for shards below V0_7, whose disks keep every record's key. */
+    private static final int VALUES = 125;
 
     private final ShardHistory history;
 
-    /** By position: the values for the command that the leader is deciding on. */
-    private final Map<Long, byte[]> gathered = new TreeMap<>();
+    /** By position: the records for the command that the leader is deciding on. */
+    private final Map<Long, Item> gathered = new TreeMap<>();
 
-    /** Those that came with the last command. They stay for its effects and its reply. */
-    private final Map<Long, byte[]> enclosed = new HashMap<>();
+    /** By key: those that came with the last command. They stay for its effects and its reply. */
+    private final Map<String, Item> enclosed = new HashMap<>();
 
-    private boolean encloses;
+    private boolean isTiered;
+    private boolean enclosesRecords;
 
     public EnclosingHistory(ShardHistory history) {
         this.history = history;
     }
 
-    /** Whether commands enclose anything. They must once some replica may evict. */
+    /** Whether commands enclose anything. From V0_7 they always do, since a new replica votes before it has the old history. */
     public boolean encloses() {
-        return encloses;
+        return isTiered || enclosesRecords;
     }
 
-    public void setEncloses(boolean value) {
-        encloses = value;
+    /** Whether the cluster evicts to a store. */
+    public boolean isTiered() {
+        return isTiered;
+    }
+
+    public void setTiered(boolean value) {
+        isTiered = value;
+    }
+
+    void upgrade(FeatureLevel level) {
+        enclosesRecords = level.atLeast(FeatureLevel.V0_7);
     }
 
     /**
-     * For the leader: the next command may read this checkout.
+     * For the leader: the next command may look this key up.
      *
-     * @throws pay.tessaly.base.Evicted if it has yet to be fetched
+     * @throws pay.tessaly.base.Evicted if its record has yet to be fetched
      */
-    public void enclose(@Nullable String checkout) {
-        Item item = encloses && checkout != null ? history.find(checkout) : null;
-        if (item != null && item.kind() == Stored.CHECKOUT) {
-            gathered.put(item.position(), item.value().rest());
+    public void enclose(@Nullable String key) {
+        Item item = encloses() && key != null ? history.find(key) : null;
+        if (item != null
+                && (item.kind() == Stored.CHECKOUT || (enclosesRecords && item.kind() == Stored.RELEASE_EVENT))) {
+            gathered.put(
+                    item.position(), new Item(item.position(), item.next(), item.kind(), item.key(), item.value()));
         }
     }
 
@@ -69,11 +85,14 @@ public final class EnclosingHistory implements ShardHistory {
         if (gathered.isEmpty()) {
             return command;
         }
-        Encoder records = new Encoder()
-                .number(MARK)
-                .list(
-                        gathered.entrySet(),
-                        (each, to) -> to.number(each.getKey()).bytes(each.getValue()));
+        Encoder records = new Encoder().number(enclosesRecords ? RECORDS : VALUES);
+        records.list(gathered.values(), (item, to) -> {
+            to.number(item.position());
+            if (enclosesRecords) {
+                to.number(item.next() - item.position()).number(item.kind()).text(item.key());
+            }
+            to.bytes(item.value().rest());
+        });
         gathered.clear();
         return out -> command.write(out.raw(records));
     }
@@ -92,19 +111,31 @@ public final class EnclosingHistory implements ShardHistory {
     /** Takes what {@link #around} has put in front of a command. */
     void open(Decoder command) {
         enclosed.clear();
-        for (int left = command.skipIf(MARK) ? command.count() : 0; left > 0; left--) {
-            enclosed.put(command.number(), command.bytes());
+        boolean areWhole = command.skipIf(RECORDS);
+        for (int left = areWhole || command.skipIf(VALUES) ? command.count() : 0; left > 0; left--) {
+            Item item = areWhole ? readWhole(command) : withValue(history.read(command.number()), command);
+            enclosed.put(item.key(), item);
         }
     }
 
+    private static Item readWhole(Decoder in) {
+        long position = in.number();
+        return new Item(position, position + in.number(), in.count(), in.text(), new Decoder(in.bytes()));
+    }
+
+    private static Item withValue(Item outlined, Decoder in) {
+        return new Item(outlined.position(), outlined.next(), outlined.kind(), outlined.key(), new Decoder(in.bytes()));
+    }
+
+    /** A command that was committed in between may have hidden the enclosed record. */
     @Override
     public @Nullable Item find(String key) {
-        Item item = history.find(key);
-        if (item == null || enclosed.isEmpty()) {
-            return item;
+        Item known = enclosed.isEmpty() ? null : enclosed.get(key);
+        if (known == null) {
+            return history.find(key);
         }
-        byte[] value = enclosed.get(item.position());
-        return value == null ? item : new Item(item.position(), item.next(), item.kind(), key, new Decoder(value));
+        Item later = history.find(key, known.next());
+        return later != null ? later : known.fork();
     }
 
     @Override

@@ -75,6 +75,7 @@ public final class ShardState implements Encodable {
     private void upgrade(FeatureLevel next) {
         if (!level.atLeast(next)) {
             level = next;
+            history.upgrade(next);
             parts.forEach(part -> part.upgrade(next));
         }
     }

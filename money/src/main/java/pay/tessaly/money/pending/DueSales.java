@@ -2,10 +2,12 @@ package pay.tessaly.money.pending;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Invariant;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.LegId;
 import pay.tessaly.money.saga.DeadlineIndex;
@@ -32,6 +34,12 @@ final class DueSales implements Encodable {
     private final DeadlineIndex deadlines;
     private Deadline lastTaken = new Deadline(0, 0);
     private long marks;
+    private Deadline lastTold = lastTaken;
+
+    /** It becomes {@link #lastTold} once the releases before {@link #nextToldAt} have their events. */
+    private Deadline nextTold = lastTaken;
+
+    private long nextToldAt;
 
     DueSales(ShardHistory history) {
         this.history = history;
@@ -71,7 +79,7 @@ final class DueSales implements Encodable {
     /**
      * The release of a sale that was taken, and hadn't changed. The search starts at the newest mark.
      *
-     * @param since a position. If the release lies before it, the search may give up and return null
+     * @param since where a record starts, or 0. A release before it isn't found, since those records may have left the disk
      */
     ShardHistory.@Nullable Item releaseOf(Deadline sale, LegId leg, long since) {
         long low = marks;
@@ -92,13 +100,37 @@ final class DueSales implements Encodable {
             }
         }
         ShardHistory.Item[] found = new ShardHistory.Item[1];
-        history.scan(markAt(low).next(), item -> {
+        long batch = markAt(low).next();
+        history.scan(Math.max(batch, since), item -> {
             boolean isIt = item.kind() == Stored.RELEASE
                     && LegId.of(item.key(), item.value().fork()).equals(leg);
             found[0] = isIt ? item : null;
-            return !isIt;
+            return !isIt && item.kind() != Stored.RELEASE_MARK;
         });
-        return requireNonNull(found[0], "a sale that was taken has its release");
+        Invariant.check(found[0] != null || batch < since, "a sale that was taken has its release");
+        return found[0];
+    }
+
+    /**
+     * The releases before one position have their events.
+     *
+     * @param releasesEnd where the last release so far ends
+     */
+    void noteTold(long upTo, long releasesEnd) {
+        if (upTo >= nextToldAt) {
+            lastTold = nextTold;
+            nextTold = lastTaken;
+            nextToldAt = releasesEnd;
+        }
+    }
+
+    /** The sales up to this one have been released, and those releases have their events. It reads nothing. */
+    Deadline lastTold(boolean areAllTold) {
+        return areAllTold ? lastTaken : lastTold;
+    }
+
+    LongStream pages() {
+        return deadlines.pages();
     }
 
     private static boolean isAfter(ShardHistory.Item mark, Deadline sale) {
@@ -120,12 +152,17 @@ final class DueSales implements Encodable {
     @Override
     public void write(Encoder out) {
         lastTaken.write(out.number(marks));
+        lastTold.write(out);
+        nextTold.write(out.number(nextToldAt));
         deadlines.write(out);
     }
 
     void load(Decoder in) {
         marks = in.number();
         lastTaken = Deadline.read(in);
+        lastTold = Deadline.read(in);
+        nextToldAt = in.number();
+        nextTold = Deadline.read(in);
         deadlines.load(in);
     }
 }

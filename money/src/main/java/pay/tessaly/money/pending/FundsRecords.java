@@ -65,14 +65,12 @@ final class FundsRecords implements Encodable {
     /** Posts the leg's first sale, and returns its position. If it has had one, this posts nothing and returns 0. */
     long postIfFirst(Entry sale, long placedAtMs, long nowMs) {
         LegId leg = new LegId(sale.checkout(), sale.seller());
-        if ((placedAtMs == 0 ? findNamed(leg) : find(leg, placedAtMs)) != null) {
+        if (findUnlessPast(leg, placedAtMs) != null) {
             return 0;
         }
-        if (!usesEntries) {
-            return journal.post(sale, nowMs);
-        }
-        String key = leg.key(AS_SOLD);
-        return history.find(key) == null ? journal.post(sale, EntryRecord.deferredSale(key), nowMs) : 0;
+        return usesEntries
+                ? journal.post(sale, EntryRecord.deferredSale(leg.key(AS_SOLD)), nowMs)
+                : journal.post(sale, nowMs);
     }
 
     /** Follows {@link #postIfFirst} at once, and moves the funds to the pending account. Returns the position of a record that has them. */
@@ -138,17 +136,29 @@ final class FundsRecords implements Encodable {
     }
 
     /**
-     * The leg's latest record, except that a plain leg's sale also stands for its timed release.
+     * The leg's latest record, except that a plain leg's sale also stands for its timed release. It never waits for the store, so
+     * it may miss such a sale once that release has its event.
      *
      * @param placedAtMs its checkout's, or 0 to find only what has a key
      */
     ShardHistory.@Nullable Item find(LegId leg, long placedAtMs) {
         ShardHistory.Item item = findByKey(leg);
-        return item != null || placedAtMs == 0 ? item : plain.findSale(leg, placedAtMs);
+        return item != null || placedAtMs == 0 ? item : plain.findSaleAtHand(leg, placedAtMs);
+    }
+
+    /** For a change of state. Unlike {@link #find}, it gives the same on every replica, whatever each has evicted. */
+    ShardHistory.@Nullable Item findUnlessPast(LegId leg, long placedAtMs) {
+        ShardHistory.Item found = find(leg, placedAtMs);
+        return found == null || isPast(found) ? null : found;
+    }
+
+    /** The key of a leg's records after its sale. */
+    static String keyOfChange(LegId leg) {
+        return leg.key(AS_CHANGED);
     }
 
     /** Whether what {@link #find} gave is such a sale, and out of date. */
-    boolean isPast(ShardHistory.Item found) {
+    private boolean isPast(ShardHistory.Item found) {
         return PlainLegs.isPlainSale(found) && plain.isPastItsTime(found, Funds.in(found));
     }
 

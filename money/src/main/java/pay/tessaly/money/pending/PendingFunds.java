@@ -20,6 +20,7 @@ import pay.tessaly.money.journal.PostedEntry;
 import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.DeadlineIndex;
 import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.PagesInUse;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
 
@@ -53,8 +54,8 @@ public final class PendingFunds implements Encodable {
         this.history = history;
         this.journal = journal;
         deadlines = new DeadlineIndex(history);
-        untold = new UntoldReleases(history);
         plain = new PlainLegs(history, journal);
+        untold = new UntoldReleases(history, plain.times());
         records = new FundsRecords(history, journal, untold, plain);
     }
 
@@ -89,8 +90,8 @@ public final class PendingFunds implements Encodable {
                 || placedAtMs != 0
                 || (count > 0 && entry.kind() != EntryKind.SALE && earnedBy(entry) != 0);
         ShardHistory.Item found =
-                mayConcern ? records.find(new LegId(entry.checkout(), entry.seller()), placedAtMs) : null;
-        Funds known = found == null || records.isPast(found) ? null : Funds.in(found);
+                mayConcern ? records.findUnlessPast(new LegId(entry.checkout(), entry.seller()), placedAtMs) : null;
+        Funds known = found == null ? null : Funds.in(found);
         if (found != null
                 && known != null
                 && known.isPending()
@@ -177,14 +178,25 @@ public final class PendingFunds implements Encodable {
             return Reply.of(out -> out.flag(false));
         }
         Funds funds = Funds.in(latest);
-        if (funds.isPending()) {
-            effects.accepted(Act.of("funds.released", "").about(leg.checkout(), leg.seller()));
-            noteChange(latest, funds);
+        if (!funds.isPending()) {
+            return releasedAs(funds, untold.has(latest));
         }
-        Encodable released = show(
-                release(funds, Funds.State.RELEASED_BY_CALL, nowMs),
-                funds.isPending() ? records.usesEntries() : untold.has(latest));
-        return Reply.of(out -> released.write(out.flag(true)));
+        effects.accepted(Act.of("funds.released", "").about(leg.checkout(), leg.seller()));
+        noteChange(latest, funds);
+        return releasedAs(release(funds, Funds.State.RELEASED_BY_CALL, nowMs), records.usesEntries());
+    }
+
+    /**
+     * What {@link #release} would answer if the leg is released already, or else null. The leader answers those calls itself, since
+     * their records may have left the disks.
+     */
+    public @Nullable Reply repeatOfRelease(LegId leg, long placedAtMs) {
+        ShardHistory.Item latest = fetchLatest(leg, placedAtMs);
+        return latest == null || Funds.in(latest).isPending() ? null : releasedAs(Funds.in(latest), untold.has(latest));
+    }
+
+    private static Reply releasedAs(Funds funds, boolean isUntold) {
+        return Reply.of(out -> show(funds, isUntold).write(out.flag(true)));
     }
 
     /**
@@ -241,6 +253,15 @@ public final class PendingFunds implements Encodable {
         return found == null ? null : records.orItsRelease(found, since);
     }
 
+    /** For a read. Only a leg that isn't pending can make it wait for the store. */
+    private ShardHistory.@Nullable Item fetchLatest(LegId leg, long placedAtMs) {
+        ShardHistory.Item found = records.find(leg, placedAtMs);
+        if (found == null && placedAtMs != 0) {
+            found = plain.fetchSale(leg, placedAtMs);
+        }
+        return found == null ? null : records.orItsRelease(found, 0);
+    }
+
     /** The releases whose events must come before those of the refunds that these entries belong to. */
     public List<Funds> untoldBefore(List<Entry> entries) {
         List<Funds> released = new ArrayList<>();
@@ -265,7 +286,7 @@ public final class PendingFunds implements Encodable {
 
     /** A leg's funds, followed by a flag only if their release may lack its event. */
     public Reply show(LegId leg, long placedAtMs) {
-        ShardHistory.Item latest = findLatest(leg, placedAtMs, 0);
+        ShardHistory.Item latest = fetchLatest(leg, placedAtMs);
         if (latest == null) {
             // The node that asks has yet to hear of V0_7, and so couldn't have found a plain leg.
             return placedAtMs == 0 && cohorts != null ? Verdict.JUST_UPGRADED : Verdict.NOT_FOUND;
@@ -291,6 +312,14 @@ public final class PendingFunds implements Encodable {
     /** The entries that only a sale leads to. */
     public List<PlacedEntry> movesOf(PlacedEntry sale) {
         return sale.entry().deferral() == null ? List.of() : records.movesOf(sale);
+    }
+
+    public SettledLegs settled() {
+        return new SettledLegs(
+                untold.isEmpty() ? Long.MAX_VALUE : untold.toldUpTo(),
+                plain.times().lastTold(untold.isEmpty()),
+                deadlines.nextDueMs(),
+                PagesInUse.of(deadlines.pages(), plain.times().pages()));
     }
 
     /** The legs that have yet to be released. */

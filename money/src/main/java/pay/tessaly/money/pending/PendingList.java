@@ -31,6 +31,9 @@ record PendingList(
     /** For one page, which is read on the shard's reactor in one go. */
     private static final int MAX_LEGS_READ = 1000;
 
+    /** A sale that has left the disk counts as so many. They are fetched one after another, and must all fit in the cache. */
+    private static final int COST_IF_EVICTED = 16;
+
     /** @param from it may come from a client */
     Reply page(Positions from, int limit) {
         TreeSet<Long> heads = new TreeSet<>(from.all());
@@ -46,10 +49,11 @@ record PendingList(
                 .map(each -> each.totals().balance(Account.PENDING))
                 .reduce(BigInteger.ZERO, BigInteger::add);
         List<Funds> page = new ArrayList<>();
-        for (int left = MAX_LEGS_READ;
-                left > 0 && unseen.signum() > 0 && !heads.isEmpty() && page.size() < limit;
-                left--) {
-            Funds funds = takeNewest(heads);
+        for (int left = MAX_LEGS_READ; left > 0 && unseen.signum() > 0 && !heads.isEmpty() && page.size() < limit; ) {
+            long newest = heads.removeLast();
+            ShardHistory.Item atHand = history.readIfAtHand(newest);
+            left -= atHand == null ? COST_IF_EVICTED : 1;
+            Funds funds = take(atHand == null ? history.read(newest) : atHand, heads);
             if (funds != null && funds.isPending() && funds.amount() > 0) {
                 page.add(funds);
                 unseen = unseen.subtract(BigInteger.valueOf(funds.amount()));
@@ -60,8 +64,7 @@ record PendingList(
     }
 
     /** Puts the leg before it in its place. It may give null for one that is released. */
-    private @Nullable Funds takeNewest(TreeSet<Long> heads) {
-        ShardHistory.Item item = history.read(heads.removeLast());
+    private @Nullable Funds take(ShardHistory.Item item, TreeSet<Long> heads) {
         boolean isSale = item.kind() == Stored.DEFERRED_SALE;
         long before =
                 isSale ? EntryRecord.deferredSaleBefore(item) : item.value().number();

@@ -72,8 +72,13 @@ final class PlainLegs implements Encodable {
         }
     }
 
-    ShardHistory.@Nullable Item findSale(LegId leg, long placedAtMs) {
-        return pages.find(leg, placedAtMs);
+    /** It never waits for the store, and so may miss a sale whose release has its event. */
+    ShardHistory.@Nullable Item findSaleAtHand(LegId leg, long placedAtMs) {
+        return pages.find(leg, placedAtMs, history::readIfAtHand);
+    }
+
+    ShardHistory.@Nullable Item fetchSale(LegId leg, long placedAtMs) {
+        return pages.find(leg, placedAtMs, history::read);
     }
 
     boolean isPastItsTime(ShardHistory.Item sale, Funds asSold) {
@@ -99,6 +104,10 @@ final class PlainLegs implements Encodable {
             due.add(new Due(Funds.in(history.read(sale.position())), hasChanged));
         });
         return due;
+    }
+
+    DueSales times() {
+        return times;
     }
 
     long nextDueMs() {

@@ -3,6 +3,7 @@ package pay.tessaly.money.pending;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -79,13 +80,14 @@ final class SalePages implements Encodable {
         }
     }
 
-    ShardHistory.@Nullable Item find(LegId leg, long placedAtMs) {
+    /** @param reader gives null for a sale that it passes over */
+    ShardHistory.@Nullable Item find(LegId leg, long placedAtMs, LongFunction<ShardHistory.@Nullable Item> reader) {
         Decoder sales = salesOf(placedAtMs / PAGE_MS);
         long fingerprint = fingerprintOf(leg.hash());
         for (long position = 0; sales.remaining() > 0; ) {
             boolean mayBeIt = sales.number() == fingerprint;
             position += sales.number();
-            ShardHistory.Item sale = mayBeIt ? history.read(position) : null;
+            ShardHistory.Item sale = mayBeIt ? reader.apply(position) : null;
             if (sale != null && LegId.of(sale.key(), sale.value().fork()).equals(leg)) {
                 return sale;
             }

@@ -19,10 +19,12 @@ import pay.tessaly.money.saga.Verdict;
  */
 public final class UntoldReleases implements Part {
     private final ShardHistory history;
+    private final DueSales timed;
     private long start;
     private long end;
 
-    UntoldReleases(ShardHistory history) {
+    UntoldReleases(ShardHistory history, DueSales timed) {
+        this.timed = timed;
         this.history = history;
     }
 
@@ -74,6 +76,7 @@ public final class UntoldReleases implements Part {
     @Override
     public Reply apply(Decoder command, long nowMs, Effects effects) {
         start = Math.clamp(command.number(), start, end);
+        timed.noteTold(start, end);
         return Verdict.OK;
     }
 

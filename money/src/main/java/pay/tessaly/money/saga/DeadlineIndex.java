@@ -10,6 +10,7 @@ import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -174,6 +175,11 @@ public final class DeadlineIndex implements Encodable {
         return first;
     }
 
+    /** The positions of the pages that still have entries. It never reads any other again. */
+    public LongStream pages() {
+        return cursors.stream().mapToLong(Cursor::page);
+    }
+
     /** The first page after this one that still has entries. */
     OptionalLong pageAfter(long page) {
         return cursors.stream()
@@ -182,13 +188,17 @@ public final class DeadlineIndex implements Encodable {
                 .min();
     }
 
-    /** Gives the positions on one of its pages, and none for any other. */
+    /** Gives the positions that are left on one of its pages, and none for any other. */
     void forEachOn(long page, LongConsumer action) {
         if (page == NO_PAGE) {
             unpaged.forEach(deadline -> action.accept(deadline.position));
-        } else if (cursors.stream().anyMatch(cursor -> cursor.page == page)) {
-            history.read(page).value().list(Deadline::read).forEach(deadline -> action.accept(deadline.position));
         }
+        cursors.stream().filter(cursor -> cursor.page == page).forEach(cursor -> {
+            long[] entries = readPage(page);
+            for (int at = 2 * cursor.taken + 1; at < entries.length; at += 2) {
+                action.accept(entries[at]);
+            }
+        });
     }
 
     /** Its highest positions below this one, in descending order. They must have been added in ascending order. */

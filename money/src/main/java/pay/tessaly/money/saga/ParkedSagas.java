@@ -1,13 +1,12 @@
 package pay.tessaly.money.saga;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -66,6 +65,10 @@ public final class ParkedSagas implements Encodable {
         return index(urgent).nextDueMs();
     }
 
+    public PagesInUse pagesInUse() {
+        return PagesInUse.of(deadlines.pages(), urgentDeadlines.pages());
+    }
+
     void park(Saga saga, int kind) {
         index(keepsUrgentApart && saga.isUrgent()).add(saga.dueMs(), history.append(kind, saga.key(), saga));
         count++;
@@ -78,12 +81,12 @@ public final class ParkedSagas implements Encodable {
     }
 
     /**
-     * Gives the records that one page of the indexes points to, some of which later ones hide. Start at {@link DeadlineIndex#NO_PAGE}, and
+     * Gives the records that one page of the indexes points to, unless later ones hide them. Start at {@link DeadlineIndex#NO_PAGE}, and
      * go on with the page that this returns until it is that again.
      */
     public long forEachOn(long page, Consumer<ShardHistory.Item> action) {
-        deadlines.forEachOn(page, position -> action.accept(history.read(position)));
-        urgentDeadlines.forEachOn(page, position -> action.accept(history.read(position)));
+        deadlines.forEachOn(page, position -> visitUnlessHidden(position, action));
+        urgentDeadlines.forEachOn(page, position -> visitUnlessHidden(position, action));
         return LongStream.concat(deadlines.pageAfter(page).stream(), urgentDeadlines.pageAfter(page).stream())
                 .min()
                 .orElse(DeadlineIndex.NO_PAGE);
@@ -102,8 +105,8 @@ public final class ParkedSagas implements Encodable {
                 .limit(MAX_VISITED)
                 .toList();
         for (long position : positions) {
-            String key = history.read(position).key();
-            if (requireNonNull(history.find(key)).position() == position && !visitor.test(key)) {
+            ShardHistory.Item record = readUnlessHidden(position);
+            if (record != null && !visitor.test(record.key())) {
                 return position;
             }
         }
@@ -121,13 +124,20 @@ public final class ParkedSagas implements Encodable {
 
     /** Takes up to {@code limit} entries that are due, and gives the records of those that no later record hides. */
     void takeDue(boolean urgent, long nowMs, int limit, Consumer<ShardHistory.Item> action) {
-        index(urgent).takeDue(nowMs, limit, position -> {
-            ShardHistory.Item latest =
-                    requireNonNull(history.find(history.read(position).key()));
-            if (latest.position() == position) {
-                action.accept(latest);
-            }
-        });
+        index(urgent).takeDue(nowMs, limit, position -> visitUnlessHidden(position, action));
+    }
+
+    private void visitUnlessHidden(long position, Consumer<ShardHistory.Item> action) {
+        ShardHistory.Item record = readUnlessHidden(position);
+        if (record != null) {
+            action.accept(record);
+        }
+    }
+
+    /** A record that an index still points to leaves the disk only once it is hidden. */
+    private ShardHistory.@Nullable Item readUnlessHidden(long position) {
+        ShardHistory.Item record = history.readIfAtHand(position);
+        return record == null || history.find(record.key(), position + 1) != null ? null : record;
     }
 
     @Override

@@ -113,7 +113,7 @@ public final class Sagas<S extends Saga> implements Encodable {
         return isInMemory(key) || parked.contains(key);
     }
 
-    private boolean isInMemory(String key) {
+    public boolean isInMemory(String key) {
         return active.containsKey(key) || packed.contains(key);
     }
 

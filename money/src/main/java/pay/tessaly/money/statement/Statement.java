@@ -31,15 +31,21 @@ public record Statement(
         if (!inTime.contains(whole) || !whole.contains(left)) {
             return null;
         }
-        long size = Math.min(query.limit(), left.size());
+        Totals opening = history.totalsOf(whole.from());
+        Totals closing = history.totalsOf(whole.to());
+        long wanted = Math.min(query.limit(), left.size());
+        List<PlacedEntry> entries = query.newestFirst()
+                ? history.sliceAtHand(left.to(), left.to() - wanted)
+                : history.sliceAtHand(left.from(), left.from() + wanted);
+        long size = entries.size();
         long from = query.newestFirst() ? left.to() - size : left.from();
         return new Statement(
                 whole,
                 query.newestFirst() ? new Span(left.from(), from) : new Span(from + size, left.to()),
-                history.totalsOf(whole.from()),
-                history.totalsOf(whole.to()),
+                opening,
+                closing,
                 history.totalsOf(from),
-                history.slice(from, from + size));
+                entries);
     }
 
     @Override

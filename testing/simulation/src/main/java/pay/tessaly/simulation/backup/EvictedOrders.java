@@ -82,7 +82,7 @@ final class EvictedOrders {
     boolean areEvicted() {
         Placement placement = world.placement().orElse(null);
         return placement != null
-                && untouched.keySet().stream().allMatch(id -> {
+                && evictable().stream().allMatch(id -> {
                     Shard shard = placement.owner(ShardKinds.CHECKOUT, id);
                     return shard.assignments().stream()
                             .allMatch(seat -> isEvicted(id, shard.id(), world.machine(seat.node())));
@@ -108,7 +108,12 @@ final class EvictedOrders {
     }
 
     String anyId() {
-        return time.any(List.copyOf(untouched.keySet()));
+        return time.any(evictable());
+    }
+
+    /** One that was a hold stays until the hold's deadline has passed, a week later. */
+    private List<String> evictable() {
+        return untouched.keySet().stream().filter(id -> !isManual(id)).toList();
     }
 
     /** Lets the replicas forget what they have fetched. */

@@ -10,6 +10,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.engine.part.ShardMachine;
 import pay.tessaly.money.saga.Ownership;
+import pay.tessaly.simulation.world.DeclaredReads;
 import pay.tessaly.simulation.world.World;
 
 /** Which shard an id belongs to, by what any replica has ever applied. The placement learns of a split later. */
@@ -27,7 +28,7 @@ public final class TrueOwners {
         return world.machines().stream()
                 .map(machine -> machine.inspect(shard))
                 .anyMatch(replica -> replica != null
-                        && replica.lagging() instanceof ShardMachine machine
+                        && DeclaredReads.unwrap(replica.lagging()) instanceof ShardMachine machine
                         && condition.test(machine.state().ownership()));
     }
 

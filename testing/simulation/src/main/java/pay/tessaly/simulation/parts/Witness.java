@@ -86,11 +86,15 @@ final class Witness {
         /** Every replica gets the same commands, so it is enough to examine the leader, which also gets the queries. */
         @Override
         public void apply(Decoder command, long timeMs, @Nullable Encoder result) {
-            if (FeatureLevel.isMarkNext(command) || PartTag.take(command.fork()) == PartTag.SPLITS || hasLed) {
+            if (FeatureLevel.isMarkNext(command) || isSplit(command.fork()) || hasLed) {
                 examine(command, timeMs, result == null ? new Encoder() : result);
             } else {
                 real.apply(command, timeMs, result);
             }
+        }
+
+        private static boolean isSplit(Decoder command) {
+            return command.skipIf(PartTag.SPLITS.number());
         }
 
         private void examine(Decoder command, long timeMs, Encoder result) {

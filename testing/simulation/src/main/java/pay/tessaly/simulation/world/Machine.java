@@ -69,7 +69,7 @@ public final class Machine {
     private NodeProcess.@Nullable Strand logWriter;
     private long logDelayUs;
     private ToLongFunction<Message> messageCostUs = _ -> 0;
-    private UnaryOperator<StateMachine.Factory> wrapper = UnaryOperator.identity();
+    private UnaryOperator<StateMachine.Factory> wrapper = this::checkReads;
 
     /** @param label what traces call it */
     Machine(World world, Member member, String label) {
@@ -247,7 +247,11 @@ public final class Machine {
         clusterSecret = secret;
     }
 
-    /** For its next starts. */
+    private StateMachine.Factory checkReads(StateMachine.Factory factory) {
+        return DeclaredReads.around(world.time(), name(), factory);
+    }
+
+    /** For its next starts, in place of {@link DeclaredReads}. */
     public void wrapStateMachines(UnaryOperator<StateMachine.Factory> watcher) {
         wrapper = watcher;
     }
