@@ -33,6 +33,7 @@ const NAMES = {
   capture_failure: "Capture failed",
   refund_failure: "Refund failed",
   fee: "Gateway's fee",
+  fee_reversal: "Fee returned",
   bank_transfer: "Bank transfer",
 };
 

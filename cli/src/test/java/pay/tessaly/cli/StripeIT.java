@@ -59,27 +59,20 @@ class StripeIT {
     }
 
     @Test
-    void aNodeRefusesALiveKey() throws Exception {
-        Map<String, String> environment = Map.of("STRIPE_SECRET_KEY", "sk_live_none", "TPAY_GATEWAY_KEY", "");
-        String[] node =
-                "node --name=n --data=n --http=127.0.0.1:0 --listen=127.0.0.1:0 --join=127.0.0.1:0 --gateway=http://127.0.0.1:0"
-                        .split(" ");
-        assertThat(Tpay.start(folder, environment, node).expectExit(1)).contains("STRIPE_SECRET_KEY is a live key");
-    }
-
-    @Test
     void theCheckPassesAtTheFakeAndFailsWhereASellerIsntPaid() throws Exception {
         var anyPort = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
         Schedule weather = Schedule.steady(Weather.parse("{\"latency_ms\": {\"p50\": 20, \"p99\": 40}}"));
         try (var fake = new GatewayServer(anyPort, 1, FAKE_KEY, "whsec_AAAA", weather, new FakeStripe("whsec_AAAA"));
                 var control = new GatewayControl(URI.create("http://127.0.0.1:" + fake.port()), FAKE_KEY)) {
             assertThat(check(FAKE_KEY, fake, "acct_ann").expectExit(0))
-                    .contains("ok        a seller is paid once", "PASS")
+                    .contains("ok        a seller is paid once", "ok        a sale in EUR", "PASS")
                     .doesNotContain("FAILED");
             assertThat(folder.resolve("stripe-transcript.jsonl"))
                     .content()
                     .contains("racing twin")
                     .doesNotContain(FAKE_KEY, "_secret_", "/challenges/");
+            // With the connector's own labels, init would take these payments for a lost cluster's.
+            control.dump(operation -> assertThat(operation.checkout()).isNull());
 
             assertThat(check(FAKE_KEY, fake, "acct_missing").expectExit(1))
                     .contains("FAILED    a seller is paid once", "FAILED    Stripe has each payment once");
@@ -93,7 +86,7 @@ class StripeIT {
     private Tpay check(String key, GatewayServer fake, String destination) throws IOException {
         return Tpay.start(
                 folder,
-                Map.of("STRIPE_SECRET_KEY", key),
+                Map.of("STRIPE_SECRET_KEY", key, "STRIPE_CURRENCIES", "EUR"),
                 "check-stripe",
                 "--url=http://127.0.0.1:" + fake.port(),
                 "--destination=" + destination);

@@ -1,15 +1,23 @@
 package pay.tessaly.stripe;
 
+import java.util.Set;
 import java.util.Locale;
 import tools.jackson.databind.JsonNode;
 
 /** Stripe writes ISK and UGX with two decimals, which ISO 4217 doesn't give them, and MGA with none, where that gives it two. */
 final class Amounts {
+    private static final Set<String> OF_THREE_DECIMALS = Set.of("BHD", "JOD", "KWD", "OMR", "TND");
+
     private Amounts() {}
 
     /** Whether Stripe can express it. */
     static boolean fits(long amount, String currency) {
         return !currency.equals("MGA") || amount % 100 == 0;
+    }
+
+    /** Whether a card can also be charged or refunded it. The networks take only two of a dinar's or a rial's three decimals. */
+    static boolean fitsCard(long amount, String currency) {
+        return fits(amount, currency) && (!OF_THREE_DECIMALS.contains(currency) || amount % 10 == 0);
     }
 
     static long toStripe(long amount, String currency) {

@@ -61,10 +61,10 @@ record Api(Errand errand) {
     }
 
     /** For a write that the object's state keeps from happening twice. A fixed key would only store a 500 for good. */
-    void post(String path, Form form, Consumer<Answer> then) {
+    String newKey() {
         byte[] key = new byte[16];
         errand.random().nextBytes(key);
-        post(path, form, HexFormat.of().formatHex(key), then);
+        return HexFormat.of().formatHex(key);
     }
 
     void post(String path, Form form, String key, Consumer<Answer> then) {
@@ -86,7 +86,7 @@ record Api(Errand errand) {
         String query = form.encoded().isEmpty() ? "" : '?' + form.encoded();
         send(Request.get("/v1/" + path + query, headers), 1, answer -> {
             if (answer.is(object)
-                    && (!object.equals("list") || answer.body.path("data").isArray())) {
+                    && (!List.of("list", "search_result").contains(object) || answer.body.path("data").isArray())) {
                 then.accept(answer.body);
             } else if (answer.status == 404 && codeOf(answer.error(), "").equals("resource_missing")) {
                 errand.fail(Failure.NO_SUCH_OPERATION);

@@ -18,6 +18,9 @@ record Intent(JsonNode json, JsonNode charge) {
     /** Labels an intent whose client secret may have reached a shopper, inside a challenge's URL. */
     static final String CHALLENGEABLE = "challengeable";
 
+    /** Why an intent is canceled whose challenge failed, or couldn't be shown. That is all that a canceled one keeps of its error. */
+    static final String UNAUTHENTICATED = "abandoned";
+
     /** From an answer with {@code latest_charge} expanded. */
     Intent(JsonNode json) {
         this(json, json.path("latest_charge"));
@@ -72,9 +75,21 @@ record Intent(JsonNode json, JsonNode charge) {
                             * charge.at("/payment_method_details/card/capture_before")
                                     .asLong(0));
         } else if (is("requires_payment_method") || isCanceled()) {
-            return new Operation.Declined(Api.codeOf(json.path("last_payment_error"), "canceled"));
+            return new Operation.Declined(Api.codeOf(json.path("last_payment_error"), clearedError()));
         }
         return challengeUrl().isEmpty() ? new Operation.Pending() : new Operation.Challenged(challengeUrl());
+    }
+
+    /** A cancellation clears the intent's error, and a repeat whose first answer was lost must still give the shop the issuer's code. */
+    private String clearedError() {
+        if (charge.path("status").asString("").equals("failed")) {
+            String code = charge.path("failure_code").asString("card_declined");
+            boolean isIssuers = charge.at("/outcome/type").asString("").equals("issuer_declined");
+            return isIssuers ? charge.at("/outcome/reason").asString(code) : code;
+        } else if (!json.path("cancellation_reason").asString("").equals(UNAUTHENTICATED)) {
+            return "canceled";
+        }
+        return Labels.OWN.get(json, CHALLENGEABLE).isEmpty() ? "authentication_required" : "payment_intent_authentication_failure";
     }
 
     /** Only for one that is captured. A capture by hand, in Stripe's dashboard, counts as the order's too. */

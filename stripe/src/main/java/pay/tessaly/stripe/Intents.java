@@ -1,5 +1,7 @@
 package pay.tessaly.stripe;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -18,16 +20,17 @@ record Intents(Api api) {
     private static final int MAX_KEYS = 8;
 
     private static final String CHARGE = "latest_charge";
+    private static final Logger LOG = LoggerFactory.getLogger(Intents.class);
 
     /**
      * An intent is made unconfirmed, and confirmed by a second request. If one request did both and stored a 500, Stripe might complete
      * it later, beside the hold of the next key. An intent that is made late is never confirmed, since nobody knows its id.
      */
     void authorize(Order order, Consumer<Operation> then) {
-        if (methodOf(order).isEmpty()) {
+        if (Card.in(order.subject()).method().isEmpty()) {
             // Stripe could charge the customer's default source instead.
             then.accept(Operation.refused(order, "payment_method_missing"));
-        } else if (Amounts.fits(order.amount(), order.currency())) {
+        } else if (Amounts.fitsCard(order.amount(), order.currency())) {
             make(order, 1, then);
         } else {
             then.accept(Operation.refused(order, "amount_not_whole"));
@@ -40,9 +43,9 @@ record Intents(Api api) {
                 String id = Api.idIn(made.body());
                 if (made.isStored()) {
                     // A replay shows the intent as it was, and a second confirmation would start a challenge anew.
-                    read(id, intent -> confirmIfNew(order, intent, then));
+                    confirmIfNew(order, id, 1, then);
                 } else {
-                    confirm(order, id, then);
+                    confirm(order, id, 1, then);
                 }
             } else if (made.isRefusal()) {
                 then.accept(Operation.refused(order, Api.codeOf(made.error(), "invalid_request")));
@@ -58,7 +61,7 @@ record Intents(Api api) {
 
     /** The card is given only here. A decline takes it from the intent, so no repeat of the confirmation can try it again. */
     private static Form creation(Order order) {
-        int colon = order.subject().indexOf(':');
+        Card card = Card.in(order.subject());
         return Labels.OWN
                 .add(order, new Form())
                 .with(Labels.OWN.field(Intent.CHALLENGEABLE), order.returnUrl().isEmpty() ? "" : "true")
@@ -66,32 +69,45 @@ record Intents(Api api) {
                 .with("currency", order.currency().toLowerCase(Locale.ROOT))
                 .with("capture_method", "manual")
                 .with("allowed_payment_method_types[]", "card")
-                .with("customer", order.subject().substring(0, Math.max(0, colon)))
-                .with("payment_method", methodOf(order))
+                .with("customer", card.customer())
+                .with("payment_method", card.method())
                 .with("transfer_group", Labels.groupOf(References.checkoutOf(order.reference())));
     }
 
-    private static String methodOf(Order order) {
-        return order.subject().substring(order.subject().indexOf(':') + 1);
-    }
-
-    private void confirmIfNew(Order order, Intent intent, Consumer<Operation> then) {
-        if (intent.is("requires_confirmation")) {
-            confirm(order, intent.id(), then);
-        } else {
-            showHold(intent, then);
-        }
-    }
-
-    private void confirm(Order order, String id, Consumer<Operation> then) {
-        Form form = new Form().with("return_url", order.returnUrl());
-        change(id, "confirm", form, (intent, refusal) -> {
-            if (intent.is("requires_confirmation")) {
-                // A copy that is held up could still confirm it.
-                cancel(id, ended -> then.accept(declined(ended.authorization(), refusal)));
-            } else {
+    private void confirmIfNew(Order order, String id, int number, Consumer<Operation> then) {
+        read(id, intent -> {
+            if (!intent.is("requires_confirmation")) {
                 showHold(intent, then);
+            } else if (number <= MAX_KEYS) {
+                confirm(order, id, number, then);
+            } else {
+                cancelAndDecline(id, "", "provider_error", then);
             }
+        });
+    }
+
+    /**
+     * A second confirmation starts a challenge anew, and the page that the shopper was sent to then no longer works. So where there may be
+     * a challenge, all copies share a key, until that has stored an answer which left the intent unconfirmed.
+     */
+    private void confirm(Order order, String id, int number, Consumer<Operation> then) {
+        Form form = new Form()
+                .with("return_url", order.returnUrl())
+                .with("off_session", Card.in(order.subject()).isOffSession() ? "true" : "");
+        String key = order.returnUrl().isEmpty() ? api.newKey() : id + "/confirm/" + number;
+        post(id, "confirm", form, key, answer -> {
+            if (answer.isStored()) {
+                confirmIfNew(order, id, number + 1, then);
+                return;
+            }
+            take(id, answer, (intent, refusal) -> {
+                if (intent.is("requires_confirmation")) {
+                    // A copy that is held up could still confirm it.
+                    cancelAndDecline(id, "", refusal, then);
+                } else {
+                    showHold(intent, then);
+                }
+            });
         });
     }
 
@@ -99,54 +115,66 @@ record Intents(Api api) {
     void showHold(Intent intent, Consumer<Operation> then) {
         if (intent.isLeftOpen()) {
             String code = Api.codeOf(intent.json().path("last_payment_error"), "authentication_required");
-            cancel(intent.id(), ended -> then.accept(declined(ended.authorization(), code)));
+            cancelAndDecline(intent.id(), code.contains("authentication") ? Intent.UNAUTHENTICATED : "", code, then);
         } else {
             then.accept(intent.authorization());
         }
     }
 
-    private static Operation declined(Operation asked, String code) {
-        return asked.with(new Operation.Declined(code));
+    private void cancelAndDecline(String id, String reason, String code, Consumer<Operation> then) {
+        cancel(id, reason, ended -> then.accept(ended.authorization().with(new Operation.Declined(code))));
     }
 
     void capture(Order order, Consumer<Operation> then) {
         Form form = Labels.CAPTURE
                 .add(order, new Form())
                 .with("amount_to_capture", Amounts.toStripe(order.amount(), order.currency()));
-        Consumer<String> giveUp = code -> cancel(
-                order.subject(),
-                ended -> then.accept(ended.isCaptured() ? ended.capture() : Operation.refused(order, code)));
-        if (!Amounts.fits(order.amount(), order.currency())) {
+        Consumer<String> giveUp = code -> cancel(order.subject(), "", ended -> then.accept(ended.isCaptured() ? ended.capture() : Operation.refused(order, code)));
+        if (!Amounts.fitsCard(order.amount(), order.currency())) {
             giveUp.accept("amount_not_whole");
             return;
         }
-        change(order.subject(), "capture", form, (intent, refusal) -> {
+        String id = order.subject();
+        post(id, "capture", form, api.newKey(), answer -> take(id, answer, (intent, refusal) -> {
             if (intent.isCaptured()) {
                 then.accept(intent.capture());
             } else if (intent.isCanceled()) {
                 then.accept(Operation.refused(order, "authorization_canceled"));
             } else if (refusal.isEmpty() || intent.is("processing")) {
                 api.errand().fail(Failure.BUSY);
-            } else {
+            } else if (answer.status() == 402 || !intent.is("requires_capture") || refusal.equals("amount_too_small")) {
                 // Until the intent is canceled, a copy that is held up or a stored 500 could still capture it.
                 giveUp.accept(refusal);
+            } else {
+                // The card is good, and its goods may have shipped. So the hold stays until the order times out.
+                LOG.warn("Stripe refuses to capture {}, with {}; capture it in the dashboard, or cancel the order", id, refusal);
+                api.errand().fail(Failure.BUSY);
             }
-        });
+        }));
     }
 
     void release(Order order, Consumer<Operation> then) {
-        cancel(order.subject(), ended -> then.accept(ended.voided(order.reference(), order.metadata())));
+        cancel(order.subject(), "", ended -> then.accept(ended.voided(order.reference(), order.metadata())));
     }
 
     /** Gives the intent once it is canceled or captured. */
-    private void cancel(String id, Consumer<Intent> then) {
-        change(id, "cancel", new Form(), (intent, _) -> {
+    private void cancel(String id, String reason, Consumer<Intent> then) {
+        Form form = new Form().with("cancellation_reason", reason);
+        post(id, "cancel", form, api.newKey(), answer -> take(id, answer, (intent, _) -> {
             if (intent.isCanceled() || intent.isCaptured()) {
                 then.accept(intent);
             } else {
                 api.errand().fail(Failure.BUSY);
             }
-        });
+        }));
+    }
+
+    private void post(String id, String verb, Form form, String key, Consumer<Api.Answer> then) {
+        if (Api.isId(id)) {
+            api.post("payment_intents/" + id + '/' + verb, form.expanding(CHARGE), key, then);
+        } else {
+            api.errand().fail(Failure.REJECTED);
+        }
     }
 
     private interface Changed {
@@ -155,24 +183,18 @@ record Intents(Api api) {
     }
 
     /** Whatever Stripe refuses, the intent's state says what has happened. An error shows it, but without the charge. */
-    private void change(String id, String verb, Form form, Changed then) {
-        if (!Api.isId(id)) {
-            api.errand().fail(Failure.REJECTED);
-            return;
+    private void take(String id, Api.Answer answer, Changed then) {
+        JsonNode shown = answer.error().path(Intent.OBJECT);
+        String code = Api.codeOf(answer.error(), "invalid_request");
+        if (answer.is(Intent.OBJECT) && Api.idIn(answer.body()).equals(id)) {
+            then.accept(new Intent(answer.body()), "");
+        } else if (!answer.isRefusal()) {
+            api.errand().fail(Failure.UNKNOWN);
+        } else if (Api.idIn(shown).equals(id) && new Intent(shown).is("requires_payment_method")) {
+            then.accept(new Intent(shown), code);
+        } else {
+            read(id, intent -> then.accept(intent, code));
         }
-        api.post("payment_intents/" + id + '/' + verb, form.expanding(CHARGE), answer -> {
-            JsonNode shown = answer.error().path(Intent.OBJECT);
-            String code = Api.codeOf(answer.error(), "invalid_request");
-            if (answer.is(Intent.OBJECT) && Api.idIn(answer.body()).equals(id)) {
-                then.accept(new Intent(answer.body()), "");
-            } else if (!answer.isRefusal()) {
-                api.errand().fail(Failure.UNKNOWN);
-            } else if (Api.idIn(shown).equals(id) && new Intent(shown).is("requires_payment_method")) {
-                then.accept(new Intent(shown), code);
-            } else {
-                read(id, intent -> then.accept(intent, code));
-            }
-        });
     }
 
     void read(String id, Consumer<Intent> then) {

@@ -1,5 +1,7 @@
 package pay.tessaly.stripe;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -11,6 +13,8 @@ import tools.jackson.databind.JsonNode;
 
 /** Refunds and transfers. Only the key keeps Stripe from paying again, so the node alone decides when a key is sent or given up. */
 record Outflows(Api api) {
+    private static final Logger LOG = LoggerFactory.getLogger(Outflows.class);
+
     void refund(Order order, Consumer<Operation> then) {
         pay(order, "refund", new Form().with("charge", order.subject()), Outflows::refundIn, then);
     }
@@ -26,7 +30,7 @@ record Outflows(Api api) {
 
     private void pay(
             Order order, String object, Form form, Function<JsonNode, Operation> reader, Consumer<Operation> then) {
-        if (Amounts.fits(order.amount(), order.currency())) {
+        if (object.equals("refund") ? Amounts.fitsCard(order.amount(), order.currency()) : Amounts.fits(order.amount(), order.currency())) {
             Labels.OWN.add(order, form).with("amount", Amounts.toStripe(order.amount(), order.currency()));
             send(order, object, form, false, json -> then.accept(reader.apply(json)), then);
         } else {
@@ -37,6 +41,7 @@ record Outflows(Api api) {
     /**
      * An error is final only if Stripe has stored it under the key. Otherwise a copy that is held up could succeed after this one was
      * refused, as when funds have come in meanwhile. Only a replay shows that it is stored, so the request is sent a second time.
+     * Stripe stores no error about a parameter's form, but every copy has the same parameters.
      */
     private void send(
             Order order,
@@ -46,13 +51,15 @@ record Outflows(Api api) {
             Consumer<JsonNode> made,
             Consumer<Operation> refused) {
         api.post(object + 's', form, order.key(), answer -> {
+            String code = Api.codeOf(answer.error(), "invalid_request");
             if (answer.is(object)) {
                 made.accept(answer.body());
-            } else if (answer.isRefusal() && answer.isStored()) {
-                refused.accept(Operation.refused(order, Api.codeOf(answer.error(), "invalid_request")));
+            } else if (answer.isRefusal() && (answer.isStored() || code.startsWith("parameter_"))) {
+                refused.accept(Operation.refused(order, code));
             } else if (answer.isRefusal() && !isRepeat) {
                 send(order, object, form, true, made, refused);
             } else if (answer.isRefusal()) {
+                LOG.warn("Stripe refuses {} with {}, and hasn't stored that under its key", order.reference(), code);
                 api.errand().fail(Failure.REJECTED);
             } else {
                 api.errand().fail(answer.status() == 500 && answer.isStored() ? Failure.KEY_SPOILED : Failure.UNKNOWN);

@@ -20,7 +20,6 @@ import pay.tessaly.engine.gateway.OpenHolds;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.http.Request;
 import pay.tessaly.money.saga.OperationRef;
-import tools.jackson.databind.JsonNode;
 
 /** Takes card payments into a platform's Stripe account, and pays sellers by transfers to their connected accounts. */
 public final class StripeConnector implements Connector {
@@ -29,14 +28,16 @@ public final class StripeConnector implements Connector {
     /** The node sends a key again for half of this. */
     private static final long KEY_TTL_MS = 86_400_000;
 
-    /** No card's hold lasts longer. */
-    private static final long LONGEST_HOLD_S = 31 * 86_400;
-
     private final Events events;
+    private final Set<String> currencies;
 
-    /** @param webhookSecret empty if Stripe sends no events */
-    public StripeConnector(String webhookSecret) {
+    /**
+     * @param webhookSecret empty if Stripe sends no events
+     * @param currencies those in which the account settles, beside its default one
+     */
+    public StripeConnector(String webhookSecret, Set<String> currencies) {
         events = new Events(webhookSecret);
+        this.currencies = Set.copyOf(currencies);
     }
 
     @Override
@@ -49,7 +50,10 @@ public final class StripeConnector implements Connector {
         return KEY_TTL_MS;
     }
 
-    /** An account settles in its default currency, in those of its bank accounts, and in any of which it has a balance. */
+    /**
+     * Stripe doesn't show a platform its own bank accounts, and its balance may lack a new currency or keep one that it now converts. So
+     * only the default currency is taken from Stripe.
+     */
     @Override
     public void account(Errand errand, Consumer<Account> then) {
         var api = new Api(errand);
@@ -58,14 +62,8 @@ public final class StripeConnector implements Connector {
                 new Form(),
                 "account",
                 account -> api.get("balance", new Form(), "balance", balance -> {
-                    Set<String> currencies = new TreeSet<>(
-                            Set.of(account.path("default_currency").asString("").toUpperCase(Locale.ROOT)));
-                    for (JsonNode list : List.of(
-                            balance.path("available"),
-                            balance.path("pending"),
-                            account.at("/external_accounts/data"))) {
-                        list.forEach(each -> currencies.add(Amounts.currencyOf(each)));
-                    }
+                    Set<String> settled = new TreeSet<>(currencies);
+                    settled.add(account.path("default_currency").asString("").toUpperCase(Locale.ROOT));
                     if (!account.at("/settings/payouts/schedule/interval")
                             .asString("manual")
                             .equals("manual")) {
@@ -74,7 +72,7 @@ public final class StripeConnector implements Connector {
                     }
                     then.accept(new Account(
                             Api.idIn(account) + (balance.path("livemode").asBoolean(false) ? ":live" : ":test"),
-                            currencies));
+settled));
                 }));
     }
 
@@ -177,17 +175,7 @@ public final class StripeConnector implements Connector {
 
     @Override
     public void holds(Errand errand, String after, Consumer<OpenHolds> then) {
-        Form form = Form.pageAfter(after).with("created[gte]", errand.nowMs() / 1000 - LONGEST_HOLD_S);
-        new Api(errand).get("payment_intents", form, "list", page -> {
-            List<String> references = page.path("data")
-                    .valueStream()
-                    .map(Intent::new)
-                    .filter(intent ->
-                            intent.is("requires_capture") && !intent.reference().isEmpty())
-                    .map(Intent::reference)
-                    .toList();
-            then.accept(new OpenHolds(references, Api.cursorAfter(page)));
-        });
+        new Holds(new Api(errand)).list(after, then);
     }
 
     @Override

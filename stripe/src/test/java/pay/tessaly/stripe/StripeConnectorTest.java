@@ -1,5 +1,11 @@
 package pay.tessaly.stripe;
 
+import pay.tessaly.engine.gateway.OpenHolds;
+import pay.tessaly.engine.connector.Transaction;
+import java.net.URLDecoder;
+import java.util.stream.IntStream;
+import java.util.Objects;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -24,7 +30,7 @@ class StripeConnectorTest {
     private static final String NO_FUNDS =
             "{'error': {'type': 'invalid_request_error', 'code': 'balance_insufficient'}}";
 
-    private final StripeConnector connector = new StripeConnector("whsec_test");
+    private final StripeConnector connector = new StripeConnector("whsec_test", Set.of("EUR"));
     private final ScriptedStripe stripe = new ScriptedStripe();
 
     private static String intent(String status, String more) {
@@ -141,6 +147,63 @@ class StripeConnectorTest {
     }
 
     @Test
+    void aCaptureThatIsRefusedForItsRequestKeepsItsHold() {
+        stripe.then(400, "{'error': {'type': 'invalid_request_error', 'param': 'metadata'}}")
+                .then(200, intent("requires_capture", ""));
+        assertThat(create("capture", "shop:c:c1::1", 900, "USD", "pi_1")).isEqualTo(Failure.BUSY);
+        stripe.then(400, "{'error': {'code': 'amount_too_small'}}")
+                .then(200, intent("requires_capture", ""))
+                .then(200, intent("canceled", ""));
+        assertThat(stateOf(create("capture", "shop:c:c1::1", 9, "USD", "pi_1")))
+                .isEqualTo(new Operation.Declined("amount_too_small"));
+    }
+
+    @Test
+    void copiesOfAConfirmationThatMayBeChallengedShareAKey() {
+        var order = new Connector.Order("authorization", "k", HOLD, 900, "USD", "pm_1", "https://shop", "", Map.of());
+        String challenged = intent("requires_action", ", 'next_action': {'redirect_to_url': {'url': 'https://bank'}}");
+        stripe.then(200, intent("requires_confirmation", ""))
+                .thenReplays(500, ERROR)
+                .then(200, intent("requires_confirmation", ""))
+                .thenReplays(200, challenged)
+                .then(200, intent("requires_capture", ""));
+        assertThat(stateOf(stripe.<Operation>run((errand, then) -> connector.create(errand, order, then))))
+                .isInstanceOf(Operation.Held.class);
+        assertThat(stripe.keys()).containsSubsequence("k/1", "pi_1/confirm/1", "pi_1/confirm/2");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+        'latest_charge': {'status': 'failed', 'outcome': {'type': 'issuer_declined', 'reason': 'lost_card'}}                 | lost_card
+        'latest_charge': {'status': 'failed', 'failure_code': 'card_declined', 'outcome': {'type': 'blocked', 'reason': 'r'}} | card_declined
+        'cancellation_reason': 'abandoned'                                                                                   | authentication_required
+        'cancellation_reason': null                                                                                          | canceled
+        """)
+    void aRepeatThatFindsItsIntentCanceledStillGivesTheCause(String fields, String code) {
+        stripe.thenReplays(200, intent("requires_confirmation", "")).then(200, intent("canceled", ", " + fields));
+        assertThat(stateOf(create("authorization", HOLD, 900, "USD", "cus_1:pm_1")))
+                .isEqualTo(new Operation.Declined(code));
+    }
+
+    @Test
+    void onlyATokenThatSaysSoIsChargedOffSession() {
+        for (String token : List.of("cus_1:pm_1:off_session", "cus_1:pm_1")) {
+            stripe.then(200, intent("requires_confirmation", "")).then(200, intent("requires_capture", ""));
+            create("authorization", HOLD, 900, "USD", token);
+        }
+        assertThat(stripe.body(0)).isEqualTo(stripe.body(2));
+        assertThat(List.of(stripe.body(1), stripe.body(3)))
+                .containsExactly("off_session=true&expand[]=latest_charge", "expand[]=latest_charge");
+    }
+
+    @Test
+    void anErrorAboutAParametersFormIsFinalAtOnce() {
+        stripe.then(400, "{'error': {'code': 'parameter_invalid_integer'}}");
+        assertThat(stateOf(create("refund", "shop:r:c1:r1:1", 900, "USD", "ch_1")))
+                .isEqualTo(new Operation.Declined("parameter_invalid_integer"));
+    }
+
+    @Test
     void aTransfersRefusalIsFinalOnlyIfItsKeyHasStoredIt() {
         stripe.then(400, NO_FUNDS).then(400, NO_FUNDS);
         assertThat(create("payout", "shop:p:ann:p1:1", 900, "USD", "ann")).isEqualTo(Failure.REJECTED);
@@ -176,9 +239,10 @@ class StripeConnectorTest {
         assertThat(create("refund", "shop:r:c1:r1:1", 900, "USD", "ch_1")).isEqualTo(Failure.BUSY);
     }
 
-    @Test
-    void anAmountThatStripeCantExpressIsNeverRounded() {
-        assertThat(stateOf(create("payout", "shop:p:ann:p1:1", 950, "MGA", "ann")))
+    @ParameterizedTest
+    @CsvSource({"payout, MGA", "authorization, KWD", "refund, BHD"})
+    void anAmountThatStripeCantExpressIsNeverRounded(String type, String currency) {
+        assertThat(stateOf(create(type, "shop:p:ann:p1:1", 955, currency, "ann")))
                 .isEqualTo(new Operation.Declined("amount_not_whole"));
     }
 
@@ -197,18 +261,24 @@ class StripeConnectorTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
-        charge            | charge           |  1000 |    59 | ch_1 capture shop:c:c1::1 1000, txn_1:fee fee  59
-        payment_refund    | refund           |  -400 |     0 | ch_1 refund shop:a:c1::1 400
-        adjustment        | dispute          | -1000 |  1500 | txn_1 chargeback shop:c:c1::1 1000, txn_1:fee fee  1500
-        adjustment        | dispute_reversal |  1000 | -1500 | txn_1 chargeback_reversal shop:c:c1::1 1000, txn_1:fee stripe_fee_refund  1500
-        adjustment        | other_adjustment |    70 |     0 | txn_1 stripe_adjustment  70
-        adjustment        | fee              |   -70 |     0 | txn_1 fee  70
-        payout            | payout           |  -700 |     0 | txn_1 bank_transfer  -700
-        stripe_fee        | fee              |   -20 |     0 | txn_1 fee  20
-        stripe_fee        | fee              |    20 |     0 | txn_1 stripe_stripe_fee  20
-        financing_paydown | financing        |   -91 |     0 | txn_1 stripe_financing_paydown  -91
+        charge                      | charge           | charge  |  1000 |    59 | ch_1 capture shop:c:c1::1 1000, txn_1:fee fee  59
+        payment_refund              | refund           | refund  |  -400 |     0 | ch_1 refund shop:a:c1::1 400
+        refund                      | refund           | refund  |  -400 |   -50 | ch_1 refund shop:a:c1::1 400, txn_1:fee fee_reversal  50
+        adjustment                  | refund_failure   | refund  |   400 |     0 | ch_1 refund_failure shop:a:c1::1 400
+        adjustment                  | refund_failure   | charge  |   400 |     0 | txn_1 stripe_adjustment  400
+        adjustment                  | dispute          | charge  | -1000 |  1500 | txn_1 chargeback shop:c:c1::1 1000, txn_1:fee fee  1500
+        adjustment                  | dispute_reversal | charge  |  1000 | -1500 | txn_1 chargeback_reversal shop:c:c1::1 1000, txn_1:fee fee_reversal  1500
+        adjustment                  | other_adjustment |         |    70 |     0 | txn_1 stripe_adjustment  70
+        adjustment                  | fee              |         |   -70 |     0 | txn_1 fee  70
+        payout                      | payout           | payout  |  -700 |     0 | txn_1 bank_transfer  -700
+        stripe_fee                  | fee              |         |   -20 |     0 | txn_1 fee  20
+        stripe_fee                  | fee              |         |    20 |     0 | txn_1 fee_reversal  20
+        financing_paydown           | financing        |         |   -91 |     0 | txn_1 stripe_financing_paydown  -91
+        connect_collection_transfer | other            |         |   -91 |     0 | txn_1 stripe_connect_collection_transfer  -91
+        payout_minimum_balance_hold | other            |         |  -500 |     0 | ''
+        reserve_release             | other            |         |   500 |     0 | ''
         """)
-    void aTransactionBecomesItsRows(String type, String category, long amount, long fee, String rows) {
+    void aTransactionBecomesItsRows(String type, String category, String kind, long amount, long fee, String rows) {
         var transaction = Json.MAPPER
                 .createObjectNode()
                 .put("id", "txn_1")
@@ -217,7 +287,7 @@ class StripeConnectorTest {
                 .put("amount", amount)
                 .put("fee", fee)
                 .put("currency", "usd");
-        var source = Json.MAPPER.createObjectNode().put("id", "ch_1");
+        var source = Json.MAPPER.createObjectNode().put("id", "ch_1").put("object", kind);
         source.putObject("metadata").put("tpay_reference", HOLD);
         assertThat(Transactions.of(transaction, source).rows().stream()
                         .map(row ->
@@ -226,14 +296,74 @@ class StripeConnectorTest {
                 .isEqualTo(rows);
     }
 
+    @ParameterizedTest
+    @CsvSource({"payments, 1", "refund_and_dispute_prefunding, 1", "issuing, 0"})
+    void aTopUpOfTheIssuingBalanceIsNotOurs(String balance, int rows) {
+        var topUp = Json.MAPPER.createObjectNode().put("id", "txn_1").put("type", "topup").put("amount", 5);
+        assertThat(Transactions.of(topUp.put("balance_type", balance), topUp.path("source")).rows()).hasSize(rows);
+    }
+
+    private static String disputes(int count) {
+        return IntStream.rangeClosed(1, count)
+                .mapToObj(
+                        "{'id': 'txn_%1$d', 'type': 'adjustment', 'reporting_category': 'dispute', 'amount': -5, 'source': {'object': 'dispute', 'charge': 'ch_%1$d'}}"::formatted)
+                .collect(Collectors.joining(", ", "{'object': 'list', 'data': [", "]}"));
+    }
+
+    private Object transactions() {
+        return stripe.<Connector.Page>run((errand, then) -> connector.transactions(errand, 0, 1, "", then));
+    }
+
     @Test
-    void aSandboxIsAnotherAccountThanItsLiveMode() {
-        stripe.then(
-                        200,
-                        "{'object': 'account', 'id': 'acct_1', 'default_currency': 'usd', 'external_accounts': {'data': [{'currency': 'eur'}]}}")
+    void aDisputeWhoseChargeCanNeverBeReadIsListedWithoutItsReference() {
+        stripe.then(200, disputes(2))
+                .then(404, "{'error': {'code': 'resource_missing'}}")
+                .then(403, "{'error': {}}");
+        assertThat(((Connector.Page) transactions()).transactions())
+                .flatMap(Transaction::rows)
+                .containsExactly(
+                        new Transaction.Row("txn_1", "chargeback", "", "ch_1", "", 5),
+                        new Transaction.Row("txn_2", "chargeback", "", "ch_2", "", 5));
+        stripe.then(200, disputes(2)).then(502, "");
+        assertThat(transactions()).isEqualTo(Failure.UNKNOWN);
+    }
+
+    @Test
+    void aPageOfManyDisputesEndsEarly() {
+        stripe.then(200, disputes(100));
+        IntStream.range(0, 4).forEach(_ -> stripe.then(200, "{'object': 'charge', 'id': 'ch_1'}"));
+        var page = (Connector.Page) transactions();
+        assertThat(page.transactions()).hasSize(4);
+        assertThat(page.next()).isEqualTo("txn_4");
+    }
+
+    @Test
+    void onlyTheNewestHoldsAreListedAndTheOthersAreSearchedFor() {
+        String held = intent("requires_capture", "");
+        stripe.then(200, "{'object': 'list', 'data': [%s, %s]}".formatted(intent("succeeded", ""), held));
+        assertThat(holdsAfter("7:pi_9")).isEqualTo(new OpenHolds(List.of(HOLD), "7:search:"));
+        stripe.then(200, "{'object': 'search_result', 'data': [%s], 'next_page': 'a:b'}".formatted(held));
+        assertThat(holdsAfter("7:search:")).isEqualTo(new OpenHolds(List.of(HOLD), "7:search:a:b"));
+        stripe.then(200, "{'object': 'search_result', 'data': [], 'next_page': null}");
+        assertThat(holdsAfter("7:search:a:b")).isEqualTo(new OpenHolds(List.of(), ""));
+        assertThat(stripe.requests)
+                .map(request -> URLDecoder.decode(request.target(), UTF_8))
+                .containsExactly(
+                        "/v1/payment_intents?limit=100&starting_after=pi_9&created[gte]=7",
+                        "/v1/payment_intents/search?query=status:'requires_capture' AND created<7&limit=100",
+                        "/v1/payment_intents/search?query=status:'requires_capture' AND created<7&limit=100&page=a:b");
+    }
+
+    private Object holdsAfter(String cursor) {
+        return stripe.<OpenHolds>run((errand, then) -> connector.holds(errand, cursor, then));
+    }
+
+    @Test
+    void anAccountSettlesInItsDefaultCurrencyAndInThoseThatAreStated() {
+        stripe.then(200, "{'object': 'account', 'id': 'acct_1', 'default_currency': 'usd'}")
                 .then(200, "{'object': 'balance', 'livemode': false, 'available': [{'currency': 'cad'}]}");
         assertThat(stripe.<Connector.Account>run(connector::account))
-                .isEqualTo(new Connector.Account("acct_1:test", Set.of("USD", "EUR", "CAD")));
+                .isEqualTo(new Connector.Account("acct_1:test", Set.of("USD", "EUR")));
     }
 
     @Test
@@ -241,9 +371,9 @@ class StripeConnectorTest {
         Request event = event("t=1000,v1=00,v1=291d03e2e8ca99ce6b2dd4a86974b888822bbc53e44c7c5718da223c4c86d444");
         assertThat(connector.subjectOf(event, 1_300_000)).isEqualTo(Connector.Subject.NONE);
         assertThat(connector.subjectOf(event, 1_301_000)).isNull();
-        assertThat(new StripeConnector("whsec_other").subjectOf(event, 1_000_000))
+        assertThat(new StripeConnector("whsec_other", Set.of("EUR")).subjectOf(event, 1_000_000))
                 .isNull();
-        assertThat(new StripeConnector("").subjectOf(event, 1_000_000)).isNull();
+        assertThat(new StripeConnector("", Set.of("EUR")).subjectOf(event, 1_000_000)).isNull();
         assertThat(connector.subjectOf(
                         event("t=1000,v0=291d03e2e8ca99ce6b2dd4a86974b888822bbc53e44c7c5718da223c4c86d444"), 1_000_000))
                 .isNull();
@@ -254,14 +384,21 @@ class StripeConnectorTest {
     }
 
     @Test
-    void aLiveKeyIsRefusedAndNoKeyIsRepeated() {
+    void settingsAreCheckedAndNoKeyIsRepeated() {
         assertThat(StripeSettings.in(_ -> "")).isNull();
-        assertThatThrownBy(() -> StripeSettings.in(_ -> "sk_live_abc"))
-                .hasMessageContaining("live key")
-                .hasMessageNotContaining("abc");
-        assertThatThrownBy(() -> StripeSettings.in(_ -> "pk_test_abc"))
+        assertThat(settings("rk_live_abc", "eur, GBP"))
+                .extracting(StripeSettings::isLive, StripeSettings::currencies)
+                .containsExactly(true, Set.of("EUR", "GBP"));
+        assertThat(settings("sk_test_abc", "").isLive()).isFalse();
+        assertThatThrownBy(() -> settings("pk_test_abc", ""))
                 .hasMessageContaining("sk_test_")
                 .hasMessageNotContaining("abc");
-        assertThat(String.valueOf(StripeSettings.in(_ -> "sk_test_abc"))).doesNotContain("abc");
+        assertThatThrownBy(() -> settings("sk_test_abc", "euro")).hasMessageContaining("STRIPE_CURRENCIES");
+        assertThat(settings("sk_test_abc", "").toString()).doesNotContain("abc");
+    }
+
+    private static StripeSettings settings(String key, String currencies) {
+        Map<String, String> variables = Map.of("STRIPE_SECRET_KEY", key, "STRIPE_CURRENCIES", currencies);
+        return Objects.requireNonNull(StripeSettings.in(name -> variables.getOrDefault(name, "")));
     }
 }

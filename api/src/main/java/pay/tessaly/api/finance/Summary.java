@@ -69,7 +69,7 @@ record Summary(String currency, Standing opening, Standing closing) {
             case REFUND_PAID, REFUND_RETURNED, CAPTURE_REVERSED -> "refunds";
             case CHARGEBACK, CHARGEBACK_REVERSED -> "chargebacks";
             case PAYOUT_PAID, PAYOUT_RETURNED -> "payouts";
-            case GATEWAY_FEE -> "gateway_fees";
+            case GATEWAY_FEE, GATEWAY_FEE_REVERSED -> "gateway_fees";
             case TRANSFER_TO_BANK, TRANSFER_FROM_BANK -> "transfers";
             case CLAWBACK_HELD, CLAWBACK_RELEASED -> "clawbacks";
             case BREAK_SURPLUS, BREAK_SHORTFALL -> "breaks";

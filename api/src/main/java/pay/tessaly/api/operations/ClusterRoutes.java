@@ -120,7 +120,8 @@ public final class ClusterRoutes {
                                     .writeStringProperty(
                                             "cluster", exchange.placement().clusterName())));
         } else if (node.view().hasPlacement()) {
-            throw Problem.unavailable("the shards are electing their first leaders");
+            String clock = node.clock().whyUnchecked();
+throw Problem.unavailable(clock.isEmpty() ? "the shards are electing their first leaders" : clock);
         } else if (body.flag("ignore_earlier_cluster")) {
             found(founding);
         } else {

@@ -161,7 +161,7 @@ schemas:
       id: {$ref: Id}
       type:
         type: string
-        enum: [chargeback, chargeback_reversal, payout_return, capture_failure, refund_failure, payout_failure, fee, bank_transfer]
+        enum: [chargeback, chargeback_reversal, payout_return, capture_failure, refund_failure, payout_failure, fee, fee_reversal, bank_transfer]
       gateway_operation: {type: string}
       parent: {type: string, description: "The gateway's id of the operation that it takes back."}
       refund: {$ref: Id}

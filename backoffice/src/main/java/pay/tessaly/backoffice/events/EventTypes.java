@@ -18,6 +18,7 @@ public final class EventTypes {
     public static final String RUN_FINISHED = "run.finished";
     public static final String HOLD_PLACED = "hold.placed";
     public static final String HOLD_RELEASED = "hold.released";
+    public static final String FEE_REVERSED = "fee.reversed";
     public static final String AUDITED = "audit.recorded";
 
     /** What a webhook gets that was given no types by a release before 0.5. */
@@ -60,7 +61,7 @@ public final class EventTypes {
                             DECLINED,
                             SETTINGS_CHANGED,
                             DEBT_REPAID,
-                            DEBT_WRITTEN_OFF),
+                            DEBT_WRITTEN_OFF, FEE_REVERSED),
                     OF_APPROVALS)
             .flatMap(List::stream)
             .toList();

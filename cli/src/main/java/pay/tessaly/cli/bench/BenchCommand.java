@@ -184,10 +184,8 @@ public final class BenchCommand implements Callable<Integer> {
         return flags;
     }
 
-    /** The audit knows no fees of a gateway's. */
     private @Nullable String stripeTerms() {
-        String rates = stripeUnlimited ? ", \"rate\": 0, \"endpoint_rate\": 0" : "";
-        return stripe || stripeUnlimited ? "{\"fee_bps\": 0, \"fee_fixed\": 0" + rates + "}" : null;
+        return stripeUnlimited ? "{\"rate\": 0, \"endpoint_rate\": 0}" : stripe ? "{}" : null;
     }
 
     /** Fails before the run rather than after it, and leaves no older report to be taken for this run's. */

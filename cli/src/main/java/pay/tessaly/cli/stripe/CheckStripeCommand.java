@@ -1,5 +1,7 @@
 package pay.tessaly.cli.stripe;
 
+import java.util.Map;
+import java.util.Set;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -30,7 +32,7 @@ import tools.jackson.databind.JsonNode;
                 "Take test payments in your Stripe sandbox through a scratch cluster, with lost answers and racing calls.",
         footer = {
             "",
-            "It reads STRIPE_SECRET_KEY, and refuses a live key. Use a sandbox in which nothing else is paid meanwhile.",
+            "It reads STRIPE_SECRET_KEY and STRIPE_CURRENCIES, and refuses a live key. Use a sandbox in which nothing else is paid meanwhile.",
             "Exits 1 if a check fails."
         })
 public final class CheckStripeCommand implements Callable<Integer> {
@@ -55,14 +57,15 @@ public final class CheckStripeCommand implements Callable<Integer> {
     @Override
     public Integer call() throws IOException, InterruptedException {
         var transcript = new Transcript();
-        try (var stripe = new StripeAccess(address(), settings().key(), transcript)) {
+        StripeSettings settings = settings();
+        try (var stripe = new StripeAccess(address(), settings.key(), transcript)) {
             transcript.saveTo(transcriptFile);
             JsonNode account = stripe.get("/v1/account");
             if (stripe.get("/v1/balance").path("livemode").asBoolean(true)) {
                 throw new CommandFailure("the key isn't a sandbox's");
             }
             try {
-                return run(stripe, account.path("default_currency").asString("usd")) ? 0 : 1;
+                return run(stripe, account.path("default_currency").asString("usd"), settings.currencies()) ? 0 : 1;
             } finally {
                 transcript.saveTo(transcriptFile);
                 System.out.println("The exchanges with Stripe are in " + transcriptFile);
@@ -75,6 +78,9 @@ public final class CheckStripeCommand implements Callable<Integer> {
             StripeSettings settings = StripeSettings.in(name -> Objects.requireNonNullElse(System.getenv(name), ""));
             if (settings == null) {
                 throw CommandFailure.misuse("set " + StripeSettings.KEY_VARIABLE + " to a sandbox's secret key");
+            }
+            if (settings.isLive()) {
+                throw CommandFailure.misuse(StripeSettings.KEY_VARIABLE + " is a live key, and this check takes only a sandbox's");
             }
             return settings;
         } catch (IllegalArgumentException wrong) {
@@ -96,7 +102,7 @@ public final class CheckStripeCommand implements Callable<Integer> {
         return parsed;
     }
 
-    private boolean run(StripeAccess stripe, String currency) throws IOException, InterruptedException {
+    private boolean run(StripeAccess stripe, String currency, Set<String> others) throws IOException, InterruptedException {
         long startS = stripe.nowS();
         if (Math.abs(startS - Instant.now().getEpochSecond()) > MAX_CLOCK_ERROR_S) {
             // The relay dates its answers by this machine's clock, so the cluster would look for transactions at the
@@ -111,13 +117,12 @@ public final class CheckStripeCommand implements Callable<Integer> {
                 folder, Founding.Shape.fullyReplicated(NODES), ports, secrets, null, Duration.ofHours(24), false);
         try (Closeable scratch = () -> Folders.delete(folder);
                 var relay = new RoughRelay(ports.gateway(), secrets.gatewayKey(), stripe);
-                var cluster = new LocalCluster(spec)) {
+                var cluster = new LocalCluster(spec, false, Map.of(StripeSettings.CURRENCIES_VARIABLE, String.join(",", others)))) {
             OnInterrupt.close(cluster, scratch);
             System.out.println("Starting a scratch cluster...");
             cluster.startNodes(null);
             boolean passed = new StripeChecks(
-                            cluster.admin(cluster.nodes().getFirst()), stripe, currency, destination, startS)
-                    .run();
+                            cluster.admin(cluster.nodes().getFirst()), stripe, currency, destination, startS).run(others);
             System.out.printf(
                     "%d writes raced a twin and lost their first answer.%n%s%n",
                     relay.racedWrites(), passed ? "PASS" : "FAIL");

@@ -23,8 +23,14 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * Stands between the scratch nodes and Stripe. It sends each write twice at once, and drops its first answer. Those are the faults that
  * the connector counts on Stripe to survive, and that only Stripe itself can show it does.
+ *
+ * <p>It also renames the cluster's labels. Otherwise {@code init} would take the scratch payments for those of a lost cluster.
  */
 final class RoughRelay implements Closeable {
+    /** What the labels start with at Stripe, in place of the connector's own prefix. */
+    static final String LABEL = "tpaycheck_";
+
+    private static final String OWN_LABEL = "tpay_";
     private static final List<String> PASSED_HEADERS = List.of("idempotent-replayed", "content-type");
 
     private final StripeAccess stripe;
@@ -59,7 +65,7 @@ final class RoughRelay implements Closeable {
             return;
         }
         String key = Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Idempotency-Key"), "");
-        String form = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+        String form = new String(exchange.getRequestBody().readAllBytes(), UTF_8).replace("metadata%5B" + OWN_LABEL, "metadata%5B" + LABEL);
         try {
             if (!key.isEmpty() && seenWrites.add(target + ' ' + form)) {
                 race(target, key, form);
@@ -72,10 +78,10 @@ final class RoughRelay implements Closeable {
         }
     }
 
-    /** A write to an intent rests on the intent's state, so its twin has another key, as a second leader's copy would. */
+    /** A write that rests on its intent's state has a random key, and its twin has another, as a second leader's copy would. */
     private void race(String target, String key, String form) {
         String twinKey =
-                target.startsWith("/v1/payment_intents/") ? UUID.randomUUID().toString() : key;
+                target.startsWith("/v1/payment_intents/") && !key.startsWith("pi_") ? UUID.randomUUID().toString() : key;
         raced.incrementAndGet();
         CompletableFuture.allOf(
                         stripe.send(target, key, form, "answer dropped"),
@@ -87,7 +93,7 @@ final class RoughRelay implements Closeable {
         PASSED_HEADERS.forEach(name -> answer.headers()
                 .firstValue(name)
                 .ifPresent(value -> exchange.getResponseHeaders().set(name, value)));
-        byte[] body = answer.body().getBytes(UTF_8);
+        byte[] body = answer.body().replace('"' + LABEL, '"' + OWN_LABEL).getBytes(UTF_8);
         exchange.sendResponseHeaders(answer.statusCode(), body.length == 0 ? -1 : body.length);
         exchange.getResponseBody().write(body);
     }

@@ -1,5 +1,6 @@
 package pay.tessaly.cli.stripe;
 
+import java.util.UUID;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
@@ -69,10 +70,19 @@ final class StripeAccess implements Closeable {
     }
 
     JsonNode get(String target) throws InterruptedException {
+        return call(target, "");
+    }
+
+    /** Makes an object that needs no parameters. */
+    JsonNode create(String target) throws InterruptedException {
+        return call(target, UUID.randomUUID().toString());
+    }
+
+    private JsonNode call(String target, String idempotencyKey) throws InterruptedException {
         for (int tries = 1; ; tries++) {
             HttpResponse<String> answer;
             try {
-                answer = send(target, "", "", "the check's own").join();
+                answer = send(target, idempotencyKey, "", "the check's own").join();
             } catch (CompletionException unreachable) {
                 throw new CommandFailure(
                         "Stripe can't be reached at " + url + ": " + unreachable.getCause(), unreachable);
@@ -82,7 +92,7 @@ final class StripeAccess implements Closeable {
             } else if (answer.statusCode() == 401) {
                 throw new CommandFailure("Stripe refuses " + StripeSettings.KEY_VARIABLE);
             } else if (tries == READ_TRIES || (answer.statusCode() != 429 && answer.statusCode() < 500)) {
-                throw new CommandFailure("Stripe answered GET " + target + " with status " + answer.statusCode());
+                throw new CommandFailure("Stripe answered " + target + " with status " + answer.statusCode());
             }
             Thread.sleep(Duration.ofSeconds(tries));
         }

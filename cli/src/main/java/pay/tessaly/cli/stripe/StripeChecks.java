@@ -1,5 +1,10 @@
 package pay.tessaly.cli.stripe;
 
+import pay.tessaly.stripe.StripeSettings;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.net.URLEncoder;
+import java.util.TreeSet;
+import java.util.Set;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -33,6 +38,11 @@ final class StripeChecks {
     private final String currency;
     private final @Nullable String destination;
     private final long startS;
+
+    /** What Stripe should have kept for each order and seller in the end. */
+    private final Map<String, Long> expected =
+            new TreeMap<>(Map.of("sale", SALE - REFUND, "saved", SALE, "part", SALE - 2000, "disputed", SALE));
+
     private String cluster = "";
     private boolean passed = true;
 
@@ -45,8 +55,12 @@ final class StripeChecks {
         this.startS = startS;
     }
 
-    /** Prints a line for each check, and returns whether none failed. */
-    boolean run() throws InterruptedException {
+    /**
+     * Prints a line for each check, and returns whether none failed.
+     *
+     * @param others the currencies in which the account is said to settle, beside its default one
+     */
+    boolean run(Set<String> others) throws InterruptedException {
         cluster = node.require("GET", "/v1/cluster", "").path("cluster").asString("");
         check("a sale with two sellers is captured once", () -> order("sale", CARD, "", "completed"));
         check("a declined card ends its order", () -> order("declined", "pm_card_chargeDeclined", "", "compensated"));
@@ -55,12 +69,21 @@ final class StripeChecks {
             cancel("canceled");
         });
         check("a cancel that races a capture leaves the shopper uncharged, or loses", this::raceCancel);
-        check("a challenge has a page, and a cancel ends it", () -> {
+        check("a saved card is charged without its shopper", () -> {
+            String customer = stripe.create("/v1/customers").path("id").asString("");
+            order("saved", customer + ":pm_card_visa:off_session", "", "completed");
+        });
+        check("a capture of one leg frees the other", this::captureOneLeg);
+        for (String other : new TreeSet<>(others)) {
+            check("a sale in " + other + " isn't converted", () -> sellIn(other));
+        }
+        check("a challenge keeps its page, and a cancel ends it", () -> {
             order(
                     "challenged",
                     "pm_card_authenticationRequired",
                     "'three_d_secure': {'return_url': 'https://example.com/'},",
                     "requires_action");
+            comparePage("challenged");
             cancel("challenged");
         });
         check(
@@ -80,6 +103,9 @@ final class StripeChecks {
                         "paid");
             });
         }
+        check("a transfer that Stripe refuses fails with Stripe's code", this::refuseTransfer);
+        check("the search for open holds is accepted", () -> stripe.get(
+                "/v1/payment_intents/search?query=" + URLEncoder.encode(StripeSettings.queryOfHolds(startS), UTF_8)));
         check("a dispute is booked", () -> {
             order("disputed", "pm_card_createDispute", "", "completed");
             await(
@@ -102,18 +128,62 @@ final class StripeChecks {
         }
     }
 
-    private String orderOf(String card, String more) {
+    private static String orderOf(String currency, String card, String more) {
         return "{'shopper': 'check', 'currency': '%s', 'payment_method': '%s', %s 'legs': [{'seller': 'ann', 'amount': %d, 'fee': 900}, {'seller': 'bo', 'amount': 2000}]}"
                 .formatted(currency, card, more, SALE - 2000);
     }
 
     private void order(String id, String card, String more, String status) throws InterruptedException {
-        make("/v1/checkouts/" + id, orderOf(card, more), status);
+        make("/v1/checkouts/" + id, orderOf(currency, card, more), status);
     }
 
     private void cancel(String id) throws InterruptedException {
         write("POST", "/v1/checkouts/" + id + "/cancel", "");
         awaitStatus("/v1/checkouts/" + id, "compensated");
+    }
+
+    private void captureOneLeg() throws InterruptedException {
+        order("part", CARD, "'capture': 'manual',", "authorized");
+        write("POST", "/v1/checkouts/part/legs/ann/capture", "");
+        write("POST", "/v1/checkouts/part/legs/bo/cancel", "");
+        awaitStatus("/v1/checkouts/part", "completed");
+    }
+
+    private void sellIn(String other) throws InterruptedException {
+        make("/v1/checkouts/" + other, orderOf(other, CARD, ""), "completed");
+        expected.put(other, SALE);
+        String charge = intentOf(other).path("latest_charge").asString("");
+        Instant deadline = Instant.now().plus(PATIENCE);
+        JsonNode rows;
+        while ((rows = stripe.get("/v1/balance_transactions?source=" + charge).path("data")).isEmpty()) {
+            require(Instant.now().isBefore(deadline), "after two minutes, Stripe lists no transaction for it");
+            Thread.sleep(POLL);
+        }
+        String settled = rows.path(0).path("currency").asString("");
+        require(
+                settled.equalsIgnoreCase(other),
+                "Stripe settled it in " + settled + "; take it out of " + StripeSettings.CURRENCIES_VARIABLE);
+    }
+
+    private void comparePage(String id) throws InterruptedException {
+        String shown = node.require("GET", "/v1/checkouts/" + id, "").at("/action/url").asString("");
+        require(
+                !shown.isEmpty() && shown.equals(intentOf(id).at("/next_action/redirect_to_url/url").asString("")),
+                "the checkout shows another page than its intent has");
+    }
+
+    private JsonNode intentOf(String checkout) throws InterruptedException {
+        return own("payment_intents").stream()
+                .filter(each -> referenceOf(each).contains(':' + checkout + ':'))
+                .findFirst()
+                .orElseThrow(() -> new CommandFailure("Stripe lists no intent for it"));
+    }
+
+    private void refuseTransfer() throws InterruptedException {
+        String path = "/v1/sellers/bo/payouts/refused";
+        write("PUT", "/v1/sellers/bo/destination", "{'account': 'acct_missing'}");
+        make(path, "{'currency': '%s', 'amount': 500}".formatted(currency), "failed");
+        require(node.require("GET", path, "").has("decline_code"), path + " has no decline_code");
     }
 
     private void raceCancel() throws InterruptedException {
@@ -176,7 +246,7 @@ final class StripeChecks {
     }
 
     private static String referenceOf(JsonNode object) {
-        return object.at("/metadata/tpay_reference").asString("");
+        return object.path("metadata").path(RoughRelay.LABEL + "reference").asString("");
     }
 
     private List<JsonNode> own(String list) throws InterruptedException {
@@ -203,7 +273,6 @@ final class StripeChecks {
             }
         }
         kept.values().removeIf(net -> net == 0);
-        Map<String, Long> expected = new TreeMap<>(Map.of("sale", SALE - REFUND, "disputed", SALE));
         if (statusOf(node.get("/v1/checkouts/raced").json()).equals("completed")) {
             expected.put("raced", SALE);
         }
@@ -225,6 +294,7 @@ final class StripeChecks {
                 status.path("open_breaks").asLong(0) == 0,
                 "breaks are open: " + node.get("/v1/reconciliation/breaks").text());
         long listed = stripe.list("balance_transactions", startS).stream()
+                .filter(each -> each.path("currency").asString("").equalsIgnoreCase(currency))
                 .collect(Collectors.summingLong(each -> each.path("net").asLong()));
         JsonNode clearing = node.require("GET", "/v1/accounts/gateway:clearing?currency=" + currency, "");
         long booked =

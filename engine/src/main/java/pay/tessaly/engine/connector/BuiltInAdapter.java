@@ -129,13 +129,7 @@ final class BuiltInAdapter implements HttpGateway.Endpoint {
         } else {
             // The provider would convert the money, and the ledger would owe sellers a currency that the account
             // doesn't have.
-            connector.withAccount(errand, url, reactor.loop().nowMs(), NodeConnector.ACCOUNT_DOUBTED_MS, latest -> {
-                if (latest.currencies().contains(order.currency())) {
-                    connector.calls().create(errand, order, answer);
-                } else {
-                    answer.accept(Operation.refused(order, "currency_not_settled"));
-                }
-            });
+            answer.accept(Operation.refused(order, "currency_not_settled"));
         }
     }
 

@@ -16,9 +16,6 @@ public final class NodeConnector {
     /** A node asks for its gateway's profile every ten seconds, which would use up a month's reads in a day. */
     private static final long ACCOUNT_KEPT_MS = 86_400_000;
 
-    /** How soon a currency that was added to the account is noticed. */
-    static final long ACCOUNT_DOUBTED_MS = 600_000;
-
     private static final long HINT_EVERY_MS = 1000;
 
     private record Access(URI url, String key) {}
@@ -86,16 +83,12 @@ public final class NodeConnector {
         accounts.remove(new Access(url, key));
     }
 
-    void withAccount(Errand errand, URI url, long nowMs, Consumer<Connector.Account> then) {
-        withAccount(errand, url, nowMs, ACCOUNT_KEPT_MS, then);
-    }
-
     /** Its id is the one that the cluster binds. One that is too old serves on while it can't be read again. */
-    void withAccount(Errand errand, URI url, long nowMs, long maxAgeMs, Consumer<Connector.Account> then) {
+    void withAccount(Errand errand, URI url, long nowMs, Consumer<Connector.Account> then) {
         var access = new Access(url, errand.secret());
         Known known = accounts.get(access);
         if (known != null
-                && (nowMs - known.readMs < maxAgeMs
+                && (nowMs - known.readMs < ACCOUNT_KEPT_MS
                         || !accounts.replace(access, known, new Known(known.account, nowMs)))) {
             then.accept(known.account);
             return;

@@ -106,7 +106,8 @@ public enum EntryKind {
     /** Follows the undoing of one that had drawn on the reserve. */
     RESERVE_RESTORED(43, Cause.RESERVE, new Move(PAYABLE, Account.RESERVE, Part.WHOLE)),
     DEBT_REPAID(44, Cause.DEBT, new Move(Account.BANK, PAYABLE, Part.WHOLE)),
-    DEBT_WRITTEN_OFF(45, Cause.DEBT, new Move(Account.BAD_DEBT, PAYABLE, Part.WHOLE));
+    DEBT_WRITTEN_OFF(45, Cause.DEBT, new Move(Account.BAD_DEBT, PAYABLE, Part.WHOLE)),
+    GATEWAY_FEE_REVERSED(46, Cause.LATE_FACT, new Move(CLEARING, Account.GATEWAY_FEES, Part.WHOLE));
 
     public static final List<EntryKind> ALL = List.of(values());
 

@@ -44,13 +44,17 @@ public record Movement(String id, Type type, String currency, long amount, Strin
         /** A row that isn't understood. It moves nothing until an operator says that it came in, or went out. */
         UNKNOWN,
         UNKNOWN_IN,
-        UNKNOWN_OUT;
+        UNKNOWN_OUT,
+        /** The gateway has given a fee back, as some do when a dispute is won. */
+        FEE_REVERSAL;
 
         static final List<Type> ALL = List.of(values());
 
-        /** What the feed calls those that it has. */
-        private static final List<Text> NAMES = ALL.stream()
-                .takeWhile(type -> type != UNKNOWN)
+        private static final List<Type> IN_FEED =
+                ALL.stream().filter(type -> !type.isUnknown()).toList();
+
+        /** What the feed calls those. */
+        private static final List<Text> NAMES = IN_FEED.stream()
                 .map(type -> Text.of(type.name().toLowerCase(Locale.ROOT)))
                 .toList();
 
@@ -61,7 +65,7 @@ public record Movement(String id, Type type, String currency, long amount, Strin
 
         /** Whether it concerns the platform alone, and takes back no operation. */
         public boolean isStandalone() {
-            return this == FEE || this == BANK_TRANSFER;
+            return this == FEE || this == FEE_REVERSAL || this == BANK_TRANSFER;
         }
 
         public boolean isFailure() {
@@ -73,6 +77,9 @@ public record Movement(String id, Type type, String currency, long amount, Strin
         }
 
         public FeatureLevel since() {
+            if (this == FEE_REVERSAL) {
+                return FeatureLevel.V0_7;
+            }
             return compareTo(PAYOUT_RETURN) > 0 ? FeatureLevel.V0_3 : FeatureLevel.V0_2;
         }
 
@@ -108,7 +115,7 @@ public record Movement(String id, Type type, String currency, long amount, Strin
 
         public static @Nullable Type named(Text name) {
             int found = NAMES.indexOf(name);
-            return found < 0 ? null : ALL.get(found);
+            return found < 0 ? null : IN_FEED.get(found);
         }
 
         public static Type read(Decoder in) {
@@ -118,7 +125,7 @@ public record Movement(String id, Type type, String currency, long amount, Strin
         /** What so much of it adds to the money that the gateway holds for the platform. */
         public long net(long amount) {
             return switch (this) {
-                case CAPTURE, PAYOUT_RETURN, CHARGEBACK_REVERSAL, BANK_TRANSFER, REFUND_FAILURE, PAYOUT_FAILURE ->
+                case CAPTURE, PAYOUT_RETURN, CHARGEBACK_REVERSAL, FEE_REVERSAL, BANK_TRANSFER, REFUND_FAILURE, PAYOUT_FAILURE ->
                     amount;
                 case REFUND, PAYOUT, CHARGEBACK, FEE, CAPTURE_FAILURE -> -amount;
                 case UNKNOWN -> 0;

@@ -377,9 +377,11 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
         if (row.type().isStandalone()
                 && books.level().atLeast(row.type().since())
                 && LateFact.find(history, row, gateway, books.level()) == null) {
-            EntryKind kind = row.type() == Movement.Type.FEE
-                    ? EntryKind.GATEWAY_FEE
-                    : row.net() < 0 ? EntryKind.TRANSFER_TO_BANK : EntryKind.TRANSFER_FROM_BANK;
+            EntryKind kind = switch (row.type()) {
+                case FEE -> EntryKind.GATEWAY_FEE;
+                case FEE_REVERSAL -> EntryKind.GATEWAY_FEE_REVERSED;
+                default -> row.net() < 0 ? EntryKind.TRANSFER_TO_BANK : EntryKind.TRANSFER_FROM_BANK;
+            };
             GatewayNumber source =
                     books.level().atLeast(FeatureLevel.V0_5) ? GatewayNumber.of(gateway + 1) : GatewayNumber.BY_HASH;
             if (row.amount() != 0) {

@@ -355,7 +355,8 @@ class LateFactsTest {
     void feesAndBankTransfersAreThePlatforms() {
         sell();
         for (int repeat = 0; repeat < 2; repeat++) {
-            shop.reconcile(new ReconcileCommand.BookRow(new Movement("f", Movement.Type.FEE, "USD", 7, "")));
+            shop.reconcile(new ReconcileCommand.BookRow(new Movement("f", Movement.Type.FEE, "USD", 12, "")));
+            shop.reconcile(new ReconcileCommand.BookRow(new Movement("g", Movement.Type.FEE_REVERSAL, "USD", 5, "")));
             shop.reconcile(
                     new ReconcileCommand.BookRow(new Movement("o", Movement.Type.BANK_TRANSFER, "USD", -90, "")));
             shop.reconcile(new ReconcileCommand.BookRow(new Movement("i", Movement.Type.BANK_TRANSFER, "USD", 20, "")));

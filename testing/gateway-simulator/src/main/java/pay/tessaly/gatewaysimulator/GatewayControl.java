@@ -62,6 +62,13 @@ public final class GatewayControl implements AutoCloseable {
         await(send("POST", "/sim/forget", Map.of("before_epoch_ms", epochMs)));
     }
 
+    /** See {@link pay.tessaly.gatewaysimulator.rules.Provider#abandon}. */
+    public boolean abandon(String reference) {
+        return read(
+                send("POST", "/sim/provider/abandon", Map.of("reference", reference)),
+                Boolean.class);
+    }
+
     public GatewayStats stats() {
         return read(send("GET", "/sim/stats", null), GatewayStats.class);
     }

@@ -73,6 +73,11 @@ final class Gateways implements AutoCloseable {
         return true;
     }
 
+    /** A cluster with a connector has no other gateway. */
+    boolean abandon(String reference) {
+        return controls.getFirst().abandon(reference);
+    }
+
     void forgetBefore(long epochMs) {
         controls.forEach(control -> control.forgetBefore(epochMs));
     }

@@ -1,5 +1,7 @@
 package pay.tessaly.load;
 
+import pay.tessaly.load.history.Promise;
+import pay.tessaly.load.traffic.Operator;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -156,9 +158,9 @@ public final class LoadRun {
 
         GatewayCounts before = gateways.counts();
         checkCluster(new Nodes(nodeUrls, adminKey), loops);
-        long paddedKeys = new RemoteLedger(
-                        new Nodes(nodeUrls, adminKey), RunClock.startingAt(0, 0), loops, START_PATIENCE)
-                .paddedKeys();
+var cluster = new RemoteLedger(new Nodes(nodeUrls, adminKey), RunClock.startingAt(0, 0), loops, START_PATIENCE);
+long paddedKeys = cluster.paddedKeys();
+boolean hasConnector = cluster.hasConnector();
         long runMs = options.startEpochMs().orElseGet(System::currentTimeMillis);
         Nodes nodes = nodesFor(runMs, loops);
         History history = new History(new Plan(workload, base, options.part(), workers, runMs));
@@ -173,7 +175,7 @@ public final class LoadRun {
         Peers.enrol(options.part(), gateways.mail(runMs));
         Traffic traffic = new Traffic(history, clock, nodes, gatewayUrls, loops, listener::progress);
         listener.started(clock.originNanos());
-        Traffic.Measured measured = traffic.play();
+        Traffic.Measured measured = hasConnector ? playWithOperator(traffic, loops, gateways, listener) : traffic.play();
 
         if (Math.abs(clock.stepUs()) > MAX_CLOCK_STEP_US) {
             throw new LoadFailure("this machine's clock stepped by " + RunClock.show(clock.stepUs())
@@ -185,6 +187,13 @@ public final class LoadRun {
             history.findings().gap("the gateway still had calls under way when its record was read");
         }
         GatewayCounts counts = gateways.counts().since(before);
+        var ledger = new RemoteLedger(nodes, clock, loops, AUDIT_PATIENCE);
+        if (hasConnector) {
+            String fault = ledger.awaitReconciled();
+if (!fault.isEmpty()) {
+history.findings().broken(Promise.CLEARING, fault);
+}
+        }
         long auditStartUs = clock.nowUs();
         if (lastClock != null) {
             earlier.startRound(clock.fromEpochUs(lastClock.originEpochUs() + lastAuditUs));
@@ -194,7 +203,7 @@ public final class LoadRun {
         Outcomes outcomes = Audit.run(
                 history,
                 gateways.records(clock),
-                new RemoteLedger(nodes, clock, loops, AUDIT_PATIENCE),
+ledger,
                 Peers.enrolled(options.part(), gateways.mail(runMs)),
                 clock.skewUs(),
                 earlier);
@@ -202,6 +211,15 @@ public final class LoadRun {
         Report report = new Scoring(history, measured, outcomes, counts, List.copyOf(faults), List.copyOf(periods))
                 .report((clock.nowUs() - auditStartUs) / 1e6);
         return paddedKeys == 0 ? report : report.ofPaddedCluster(paddedKeys);
+    }
+
+    private Traffic.Measured playWithOperator(Traffic traffic, EventLoopGroup loops, Gateways gateways, Listener listener)
+            throws InterruptedException {
+        try (var operator = new Operator(new Nodes(nodeUrls, adminKey), loops.next(), gateways::abandon)) {
+            Traffic.Measured measured = traffic.play();
+            listener.progress("The operator failed " + operator.failed() + " calls that had stored an error");
+            return measured;
+        }
     }
 
     private Nodes nodesFor(long runMs, EventLoopGroup loops) throws IOException, InterruptedException {

@@ -15,7 +15,8 @@ public enum OperationType {
     FEE,
     BANK_TRANSFER,
     /** Not in the protocol. It stands for a type that a gateway adds without notice. */
-    RESERVE_HOLD;
+    RESERVE_HOLD,
+    FEE_REVERSAL;
 
     private final String label = name().toLowerCase(Locale.ROOT);
 

@@ -85,8 +85,8 @@ public final class Backend {
         return book.ids.id(operation);
     }
 
-    public String challengeUrl(int authorization) {
-        return book.address + Challenges.PREFIX + idOf(authorization);
+    public String challengeUrl(int authorization, int restarts) {
+        return book.address + Challenges.PREFIX + Challenges.pageOf(idOf(authorization), restarts);
     }
 
     /**

@@ -14,13 +14,22 @@ record Challenges(Worker worker, Callbacks callbacks) {
 
     private static final Headers HTML = Headers.of("content-type", "text/html; charset=utf-8");
 
+    static String pageOf(String authorization, int restarts) {
+        return restarts == 0 ? authorization : authorization + '~' + restarts;
+    }
+
     Response answer(Request request) {
         try {
             String[] path = Query.path(request).substring(PREFIX.length()).split("/", 2);
             Book book = worker.gateway().book;
-            Operation authorization = book.require(path[0], OperationType.AUTHORIZATION);
+            String id = path[0].split("~", 2)[0];
+            Operation authorization = book.require(id, OperationType.AUTHORIZATION);
+            Provider provider = worker.gateway().provider;
+            if (!path[0].equals(pageOf(id, provider == null ? 0 : provider.challengeRestarts(id)))) {
+                throw over();
+            }
             return switch (request.method() + (path.length == 1 ? "" : " " + path[1])) {
-                case "GET" -> page(authorization, book);
+                case "GET" -> page(authorization, PREFIX + path[0], book);
                 case "POST pass" -> end(authorization, Decline.NONE, book);
                 case "POST fail" -> end(authorization, Decline.AUTHENTICATION_FAILED, book);
                 default -> throw Refusal.notFound("there is no such call");
@@ -30,11 +39,10 @@ record Challenges(Worker worker, Callbacks callbacks) {
         }
     }
 
-    private static Response page(Operation authorization, Book book) {
+    private static Response page(Operation authorization, String path, Book book) {
         if (book.status(authorization) != OperationStatus.REQUIRES_ACTION) {
             throw over();
         }
-        String path = PREFIX + book.ids.id(authorization.handle());
         String page = """
             <!doctype html>
             <html lang="en"><title>Simulated 3-D Secure</title>

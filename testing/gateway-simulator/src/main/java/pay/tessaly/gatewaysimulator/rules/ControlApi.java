@@ -25,10 +25,13 @@ final class ControlApi {
     private final Worker worker;
     private final SimulatedGateway gateway;
     private final LateFacts lateFacts;
+    private final Backend backend;
 
     record Switch(@Nullable Boolean enabled) {}
 
     record Forget(long beforeEpochMs) {}
+
+    record Inquiry(@Nullable String reference) {}
 
     record Ids(int length) {}
 
@@ -38,6 +41,7 @@ final class ControlApi {
         this.worker = worker;
         this.gateway = worker.gateway();
         this.lateFacts = new LateFacts(worker, callbacks);
+this.backend = new Backend(worker, callbacks);
     }
 
     Response answer(Request request) {
@@ -77,11 +81,13 @@ final class ControlApi {
             case "POST /sim/chargeback-reversals" -> lateFacts.winDispute(request);
             case "POST /sim/failures" -> lateFacts.failLate(request);
             case "POST /sim/fees" -> lateFacts.addRow(request, OperationType.FEE);
+            case "POST /sim/fee-reversals" -> lateFacts.addRow(request, OperationType.FEE_REVERSAL);
             case "POST /sim/bank-transfers" -> lateFacts.addRow(request, OperationType.BANK_TRANSFER);
             case "POST /sim/unknown-rows" -> lateFacts.addRow(request, OperationType.RESERVE_HOLD);
             case "POST /sim/payout-returns" -> lateFacts.returnPayout(request);
             case "GET /sim/provider" -> json(provider().settings());
             case "PUT /sim/provider" -> json(provider().change(body(request, ObjectNode.class)));
+            case "POST /sim/provider/abandon" -> json(provider().abandon(backend, String.valueOf(body(request, Inquiry.class).reference)));
             default -> throw Refusal.notFound("there is no such call");
         };
     }

@@ -79,7 +79,7 @@ record LateFacts(Worker worker, Callbacks callbacks) {
     /** A row with no parent and no reference. Only the feed tells of it. */
     Response addRow(Request request, OperationType type) {
         Money money = ControlApi.body(request, Money.class);
-        long least = type == OperationType.FEE ? 1 : -AMOUNT_MAX;
+        long least = type == OperationType.FEE || type == OperationType.FEE_REVERSAL ? 1 : -AMOUNT_MAX;
         if (money.currency == null || !money.currency.matches("[A-Z]{3}")) {
             throw Refusal.badRequest("currency must be a code such as USD");
         }

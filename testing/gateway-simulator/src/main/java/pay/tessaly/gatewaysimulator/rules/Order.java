@@ -35,7 +35,7 @@ record Order(OperationType type, long amount, String currency, String parentId, 
             case VOID -> new Order(type, 0, "", text(body, "authorization"), "", labels);
             case REFUND -> new Order(type, amount(body), "", text(body, "capture"), "", labels);
             case PAYOUT -> new Order(type, amount(body), currency(body), "", "", with(labels, "payout"));
-            case CHARGEBACK, PAYOUT_RETURN, CHARGEBACK_REVERSAL, FEE, BANK_TRANSFER, RESERVE_HOLD ->
+            case CHARGEBACK, PAYOUT_RETURN, CHARGEBACK_REVERSAL, FEE, FEE_REVERSAL, BANK_TRANSFER, RESERVE_HOLD ->
                 throw new IllegalArgumentException("No caller orders a " + type);
         };
     }

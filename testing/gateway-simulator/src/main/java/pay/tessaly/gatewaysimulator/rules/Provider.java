@@ -20,6 +20,15 @@ public interface Provider {
     /** The signed callback about an operation. */
     Request event(Backend backend, String eventId, int operation);
 
+    /**
+     * Asks its staff about a refund or payout that has stored an error. If that has made nothing, they see to it that it never will, and
+     * the true record shows it as declined. Returns whether that is so.
+     */
+    boolean abandon(Backend backend, String reference);
+
+    /** How often the challenge of this authorization has started anew. Only the latest one's page works. */
+    int challengeRestarts(String authorization);
+
     /** Its own settings and counts, for the control API. */
     JsonNode settings();
 

@@ -59,6 +59,7 @@ record Account(Stored stored, Backend backend, Consumer<Integer> made) {
     Intent expired(Intent intent) {
         if (status(intent) == Status.REQUIRES_CAPTURE && backend.nowUs() >= captureBeforeUs(intent)) {
             intent.hasExpired = true;
+            intent.cancellationReason = "automatic";
             intent.canceledUs = captureBeforeUs(intent);
         }
         return intent;
@@ -169,6 +170,17 @@ record Account(Stored stored, Backend backend, Consumer<Integer> made) {
             }
         });
         return labels;
+    }
+
+    /**
+     * No object shows the refusal, but the true record does, so that an audit can tell it from a failure that a node made up. A repeat
+     * of the call adds nothing to it.
+     */
+    ApiError refuse(String id, Backend.Asked asked, ApiError error) {
+        if (asked.reference().isEmpty() || stored.refused.add(asked.reference())) {
+            note(backend.makeDeclined(id, asked));
+        }
+        return error;
     }
 
     int note(int operation) {

@@ -47,6 +47,11 @@ final class ApiError extends RuntimeException {
         return this;
     }
 
+    /** Stripe checks each parameter's form before the call begins, and so stores no such refusal under the key. */
+    boolean precedesTheCall() {
+        return fields.path("code").asString("").startsWith("parameter_");
+    }
+
     ObjectNode fields() {
         return fields;
     }

@@ -45,8 +45,9 @@ record Balance(Account account) {
             case CHARGEBACK_REVERSAL -> new Kind("adjustment", "dispute_reversal", 1);
             case PAYOUT_RETURN -> new Kind("transfer_refund", "transfer_reversal", 1);
             case FEE -> new Kind("stripe_fee", "fee", -1);
+            case FEE_REVERSAL -> new Kind("stripe_fee", "fee", 1);
             case BANK_TRANSFER -> row.amount() < 0 ? new Kind("payout", "payout", 1) : new Kind("topup", "topup", 1);
-            case RESERVE_HOLD, AUTHORIZATION, VOID -> new Kind("reserve_transaction", "connect_reserved_funds", 1);
+            case RESERVE_HOLD, AUTHORIZATION, VOID -> new Kind("connect_collection_transfer", "connect_collection_transfer", 1);
         };
     }
 
@@ -62,9 +63,9 @@ record Balance(Account account) {
         String id = row.type().isStartedByGateway() ? operation : account.newId("txn_");
         long fee = Units.fromBook(feeOf(row, Units.toBook(amount, currency)), currency);
         if (fee != 0) {
-            backend()
-                    .answered(backend()
-                            .make(id + FEE, Account.asked(OperationType.FEE, fee, currency, 0, Map.of()), false, 0));
+            OperationType type = fee > 0 ? OperationType.FEE : OperationType.FEE_REVERSAL;
+            Backend.Asked booked = Account.asked(type, Math.abs(fee), currency, 0, Map.of());
+            backend().answered(backend().make(id + FEE, booked, false, 0));
         }
         String source = sourceOf(row, operation);
         if (source.startsWith("dp_")) {
@@ -87,7 +88,12 @@ record Balance(Account account) {
                 nowUs,
                 nowUs + lateUs,
                 nowUs + pendingUs));
-        stored.totals.merge(currency, kind.sign * amount - fee, Long::sum);
+        long reserved = kind.type.equals("charge") ? amount * terms.reserveBps() / 10_000 : 0;
+        if (reserved > 0) {
+            all.add(new Transaction(
+                    account.newId("txn_"), "reserve_hold", "risk_reserved_funds", "", -reserved, 0, currency, false, nowUs, nowUs, nowUs + pendingUs));
+        }
+        stored.totals.merge(currency, kind.sign * amount - fee - reserved, Long::sum);
     }
 
     /** In the book's units. */
@@ -96,7 +102,11 @@ record Balance(Account account) {
         if (row.type() == OperationType.CAPTURE && !row.isFailure()) {
             return Math.round(amount * terms.feeBps() / 10_000.0) + terms.feeFixed();
         }
-        return row.type() == OperationType.CHARGEBACK ? terms.disputeFee() : 0;
+        return switch (row.type()) {
+            case CHARGEBACK -> terms.disputeFee();
+            case CHARGEBACK_REVERSAL -> -terms.disputeFee();
+            default -> 0;
+        };
     }
 
     /** A dispute has the digits of its charge, and a transfer's reversal those of its transfer. */

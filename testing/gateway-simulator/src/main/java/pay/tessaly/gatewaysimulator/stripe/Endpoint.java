@@ -24,6 +24,8 @@ enum Endpoint {
     CREATE_REFUND("POST refunds", CallKind.REFUND, "amount charge metadata payment_intent reason"),
     CREATE_TRANSFER(
             "POST transfers", CallKind.PAYOUT, "amount currency description destination metadata transfer_group"),
+    CREATE_CUSTOMER("POST customers", CallKind.PROFILE, "description"),
+    FOUND_INTENTS("GET payment_intents/search", CallKind.HOLDS, "limit page query"),
     INTENT("GET payment_intents/*", CallKind.READ, ""),
     CHARGE("GET charges/*", CallKind.READ, ""),
     REFUND("GET refunds/*", CallKind.READ, ""),
@@ -44,7 +46,7 @@ enum Endpoint {
     private static final Pattern PATH = Pattern.compile("/v1/([a-z_]+)(?:/([^/?]+)(/[a-z]+)?)?(?:\\?.*)?");
 
     final CallKind kind;
-    private final String route;
+    final String route;
 
     @SuppressWarnings("ImmutableEnumChecker") // Set.of is immutable.
     final Set<String> parameters;
@@ -59,16 +61,21 @@ enum Endpoint {
         return route.startsWith("GET");
     }
 
+    boolean isOutflow() {
+        return this == CREATE_REFUND || this == CREATE_TRANSFER;
+    }
+
     static @Nullable Call of(Request request) {
         Matcher path = PATH.matcher(request.target());
         if (!path.matches()) {
             return null;
         }
-        String id = path.group(2) == null ? "" : path.group(2);
+        String name = path.group(2) == null ? "" : path.group(2);
+String id = name.equals("search") ? "" : name;
         String route = request.method()
                 + ' '
                 + path.group(1)
-                + (id.isEmpty() ? "" : "/*")
+                + (name.isEmpty() ? "" : id.isEmpty() ? "/" + name : "/*")
                 + (path.group(3) == null ? "" : path.group(3));
         return Stream.of(values())
                 .filter(each -> each.route.equals(route))

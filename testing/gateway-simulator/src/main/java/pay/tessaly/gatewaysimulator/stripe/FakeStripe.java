@@ -1,5 +1,6 @@
 package pay.tessaly.gatewaysimulator.stripe;
 
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.DataInput;
@@ -26,6 +27,9 @@ import tools.jackson.databind.node.ObjectNode;
 
 /** One Stripe account in a sandbox. This object is the lock for all its state, and is taken before any of the book's. */
 public final class FakeStripe implements Provider {
+    /** Those in which the account settles, until its terms are changed. The first is its default. */
+    public static final List<String> CURRENCIES = List.of("usd", "eur", "gbp", "jpy");
+
     static final String VERSION = "2026-09-30.endive";
 
     Stored stored = new Stored();
@@ -80,13 +84,13 @@ public final class FakeStripe implements Provider {
             case PAYOUT_RETURN -> "transfer.reversed";
             case CHARGEBACK -> "charge.dispute.funds_withdrawn";
             case CHARGEBACK_REVERSAL -> "charge.dispute.funds_reinstated";
-            case FEE, BANK_TRANSFER, RESERVE_HOLD -> "balance.available";
+            case FEE, FEE_REVERSAL, BANK_TRANSFER, RESERVE_HOLD -> "balance.available";
         };
         ObjectNode shown = switch (state.type()) {
             case AUTHORIZATION, VOID, PAYOUT, PAYOUT_RETURN -> views.named(id);
             case CAPTURE, REFUND -> views.named(backend.idOf(operation));
             case CHARGEBACK, CHARGEBACK_REVERSAL -> views.dispute(account.ofCharge(id, 404));
-            case FEE, BANK_TRANSFER, RESERVE_HOLD -> views.balance();
+            case FEE, FEE_REVERSAL, BANK_TRANSFER, RESERVE_HOLD -> views.balance();
         };
         long nowS = backend.nowUs() / 1_000_000;
         ObjectNode event = Views.object("event", "evt_" + eventId)
@@ -99,6 +103,22 @@ public final class FakeStripe implements Provider {
         String signature = "t=" + nowS + ",v1=" + sign(nowS + "." + body);
         Headers headers = Headers.of("content-type", "application/json", "stripe-signature", signature);
         return new Request("POST", "/v1/gateway/events", headers, body.getBytes(UTF_8));
+    }
+
+    @Override
+    public synchronized boolean abandon(Backend backend, String reference) {
+        Stored.Unfinished call = stored.unfinished.get(reference);
+        if (call != null && !call.isAbandoned()) {
+            stored.unfinished.put(reference, new Stored.Unfinished(call.endpoint(), call.form(), true));
+            new Outflows(new Account(stored, backend, backend::answered)).abandon(call.endpoint(), call.form());
+        }
+        return call != null;
+    }
+
+    @Override
+    public synchronized int challengeRestarts(String authorization) {
+        Stored.Intent intent = stored.intents.get(authorization);
+        return intent == null ? 0 : intent.challengeRestarts;
     }
 
     private String sign(String text) {

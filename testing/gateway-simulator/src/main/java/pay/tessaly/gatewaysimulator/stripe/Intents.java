@@ -25,19 +25,18 @@ record Intents(Account account) {
         intent.amount = form.number("amount", 0, 1, AMOUNT_MAX);
         if (!intent.currency.matches("[a-z]{3}")) {
             throw ApiError.invalid("", "Invalid currency: " + intent.currency).with("param", "currency");
-        } else if (intent.amount < AMOUNT_MIN) {
-            throw ApiError.invalid("amount_too_small", "The amount is below the least that can be charged.")
-                    .with("param", "amount");
-        } else if (form.text("payment_method").equals("pm_missing")) {
-            throw ApiError.missing(400, "PaymentMethod", "pm_missing").with("param", "payment_method");
         } else if (!form.flag("confirm") && !form.text("return_url").isEmpty()) {
             throw ApiError.invalid("", "return_url needs confirm to be true.").with("param", "return_url");
         }
-        Units.toBook(intent.amount, intent.currency);
+        Units.requireChargeable(intent.amount, intent.currency);
         intent.metadata.putAll(form.metadata());
         intent.id = account.newId("pi_");
         intent.paymentMethod = form.text("payment_method");
         intent.customer = form.text("customer");
+        if (intent.amount < AMOUNT_MIN) {
+            throw account.refuse(intent.id, holdOf(intent, "", ""), tooSmall("amount"));
+        }
+        requireUsable(intent, intent.paymentMethod);
         intent.group = form.text("transfer_group");
         intent.isManual = form.text("capture_method").equals("manual");
         intent.createdUs = backend().nowUs();
@@ -52,24 +51,22 @@ record Intents(Account account) {
         Status status = account.status(intent);
         String card = form.text("payment_method");
         if (status == Status.REQUIRES_ACTION) {
+            intent.challengeRestarts++;
             return intent;
         } else if (status != Status.REQUIRES_CONFIRMATION
                 && (status != Status.REQUIRES_PAYMENT_METHOD || card.isEmpty())) {
             throw unexpectedState(intent, "confirmed");
         }
+        requireUsable(intent, card.isEmpty() ? intent.paymentMethod : card);
         intent.paymentMethod = card.isEmpty() ? intent.paymentMethod : card;
+        if (intent.customer.isEmpty() && intent.paymentMethod.matches("pm_(?!card_).*")) {
+            account.stored().usedCards.add(intent.paymentMethod);
+        }
         intent.returnUrl = form.text("return_url");
         intent.chargeMetadata = Map.copyOf(intent.metadata);
         boolean allowsChallenge = !form.flag("error_on_requires_action") && !form.flag("off_session");
         String page = intent.returnUrl.isEmpty() ? NO_PAGE : intent.returnUrl;
-        Backend.Asked hold = Account.asked(
-                OperationType.AUTHORIZATION,
-                intent.amount,
-                intent.currency,
-                0,
-                Account.labels(intent.metadata, Account.LABEL),
-                tokenOf(intent.paymentMethod),
-                allowsChallenge ? page : "");
+        Backend.Asked hold = holdOf(intent, tokenOf(intent.paymentMethod, form.flag("off_session")), allowsChallenge ? page : "");
         intent.authorization = account.note(backend().make(intent.id, hold, false, intent.workedUs));
         if (account.status(intent) == Status.REQUIRES_PAYMENT_METHOD) {
             var views = new Views(account);
@@ -80,11 +77,33 @@ record Intents(Account account) {
                 : intent;
     }
 
+    private static Backend.Asked holdOf(Intent intent, String token, String page) {
+        Map<String, String> labels = Account.labels(intent.metadata, Account.LABEL);
+        return Account.asked(OperationType.AUTHORIZATION, intent.amount, intent.currency, 0, labels, token, page);
+    }
+
+    private void requireUsable(Intent intent, String card) {
+        if (card.equals("pm_missing") || account.stored().usedCards.contains(card)) {
+            throw account.refuse(
+                    account.newId("txn_"),
+                    holdOf(intent, "", ""),
+                    card.equals("pm_missing")
+                            ? ApiError.missing(400, "PaymentMethod", card).with("param", "payment_method")
+                            : ApiError.invalid("", "A payment method without a customer can be used once."));
+        }
+    }
+
+    private static ApiError tooSmall(String parameter) {
+        return ApiError.invalid("amount_too_small", "The amount is below the least that can be charged.")
+                .with("param", parameter);
+    }
+
     /** Stripe's test cards stand for the simulator's, which serve here too. */
-    private static String tokenOf(String paymentMethod) {
+    private static String tokenOf(String paymentMethod, boolean isOffSession) {
         return switch (paymentMethod) {
             case "pm_card_chargeDeclined", "pm_card_visa_chargeDeclined" -> "tok_decline";
             case "pm_card_authenticationRequired", "pm_card_threeDSecure2Required" -> "tok_3ds";
+            case "pm_card_authenticationRequiredSetupForOffSession" -> isOffSession ? paymentMethod : "tok_3ds";
             default -> paymentMethod;
         };
     }
@@ -98,6 +117,7 @@ record Intents(Account account) {
             throw ApiError.invalid("amount_too_large", "The amount to capture is more than the hold.")
                     .with("param", "amount_to_capture");
         }
+        Units.requireChargeable(amount, intent.currency);
         return capture(intent, amount, form.metadata());
     }
 
@@ -106,6 +126,9 @@ record Intents(Account account) {
         Map<String, String> labels = Account.labels(metadata, Account.CAPTURE_LABEL);
         Backend.Asked asked =
                 Account.asked(OperationType.CAPTURE, amount, intent.currency, intent.authorization, labels);
+        if (amount < AMOUNT_MIN) {
+            throw account.refuse(account.newId("txn_"), asked, tooSmall("amount_to_capture"));
+        }
         int capture = intent.isUncapturable ? 0 : account.note(backend().make(intent.chargeId(), asked, false, 0));
         if (capture == 0 || backend().state(capture).status() == OperationStatus.DECLINED) {
             intent.isUncapturable = true;
@@ -125,7 +148,7 @@ record Intents(Account account) {
         return intent;
     }
 
-    Intent cancel(Intent intent) {
+    Intent cancel(Intent intent, Form form) {
         Status status = account.status(intent);
         if (status == Status.SUCCEEDED || intent.hasExpired) {
             // Nothing is left to free, but audits expect the true record to show that an undone order asked.
@@ -135,6 +158,7 @@ record Intents(Account account) {
             throw unexpectedState(intent, "canceled");
         }
         intent.canceledUs = backend().nowUs();
+        intent.cancellationReason = form.text("cancellation_reason");
         if (status == Status.REQUIRES_ACTION || status == Status.REQUIRES_CAPTURE) {
             release(intent);
         }

@@ -27,18 +27,18 @@ record Outflows(Account account) {
             throw ApiError.invalid("", "An intent that isn't captured can't be refunded. Cancel it.");
         }
         long left = intent.received - account.refunded(intent);
-        long amount = form.number("amount", left, 1, Intents.AMOUNT_MAX);
+        long amount = refundAmount(intent, form);
+Units.requireChargeable(amount, intent.currency);
         Map<String, String> metadata = form.metadata();
         Backend backend = account.backend();
-        Backend.Asked asked = Account.asked(
-                OperationType.REFUND, amount, intent.currency, intent.capture, Account.labels(metadata, Account.LABEL));
+        Backend.Asked asked = refundIn(form);
         String id = account.newId("re_");
         if (intent.disputed > 0) {
-            throw refused(id, asked, ApiError.invalid("charge_disputed", "The charge is disputed."));
+            throw account.refuse(id, asked, ApiError.invalid("charge_disputed", "The charge is disputed."));
         } else if (left == 0) {
-            throw refused(id, asked, ApiError.invalid("charge_already_refunded", "The charge is refunded already."));
+            throw account.refuse(id, asked, ApiError.invalid("charge_already_refunded", "The charge is refunded already."));
         } else if (amount > left) {
-            throw refused(
+            throw account.refuse(
                     id,
                     asked,
                     ApiError.invalid("", "The amount is more than is left.").with("param", "amount"));
@@ -57,19 +57,16 @@ record Outflows(Account account) {
     Transfer transfer(Form form) {
         String currency = form.required("currency").toLowerCase(Locale.ROOT);
         String destination = form.required("destination");
-        form.required("amount");
-        long amount = form.number("amount", 0, 1, Long.MAX_VALUE / 100);
+        long amount = transferAmount(form);
         Map<String, String> metadata = form.metadata();
-        Map<String, String> labels = Account.labels(metadata, Account.LABEL);
         Backend backend = account.backend();
-        Backend.Asked asked = Account.asked(
-                OperationType.PAYOUT, amount, currency, 0, labels, "", labels.getOrDefault("seller", destination));
+        Backend.Asked asked = transferIn(form);
         String id = account.newId("tr_");
         if (!destination.startsWith("acct_") || destination.equals(NO_ACCOUNT)) {
-            throw refused(
+            throw account.refuse(
                     id, asked, ApiError.missing(400, "destination", destination).with("param", "destination"));
         } else if (account.stored().terms.checksBalance() && new Balance(account).available(currency) < amount) {
-            throw refused(id, asked, ApiError.invalid("balance_insufficient", "The available balance is too low."));
+            throw account.refuse(id, asked, ApiError.invalid("balance_insufficient", "The available balance is too low."));
         }
         int operation = account.note(backend.make(id, asked, false, 0));
         if (backend.state(operation).status() == OperationStatus.DECLINED) {
@@ -82,9 +79,40 @@ record Outflows(Account account) {
         return transfer;
     }
 
-    /** No object shows the refusal, but the true record does, so that an audit can tell it from a failure that a node made up. */
-    private ApiError refused(String id, Backend.Asked asked, ApiError error) {
-        account.note(account.backend().makeDeclined(id, asked));
-        return error;
+    /** Puts a call that will never be completed into the true record, as declined. */
+    void abandon(Endpoint endpoint, Form form) {
+        Backend.Asked asked = endpoint == Endpoint.CREATE_REFUND ? refundIn(form) : transferIn(form);
+        account.refuse(account.newId("txn_"), asked, ApiError.internal());
+    }
+
+    private Backend.Asked refundIn(Form form) {
+        Intent intent = refundedBy(form);
+        return Account.asked(
+                OperationType.REFUND,
+                refundAmount(intent, form),
+                intent.currency,
+                intent.capture,
+                Account.labels(form.metadata(), Account.LABEL));
+    }
+
+    private long refundAmount(Intent intent, Form form) {
+        return form.number("amount", intent.received - account.refunded(intent), 1, Intents.AMOUNT_MAX);
+    }
+
+    private static Backend.Asked transferIn(Form form) {
+        Map<String, String> labels = Account.labels(form.metadata(), Account.LABEL);
+        return Account.asked(
+                OperationType.PAYOUT,
+                transferAmount(form),
+                form.required("currency").toLowerCase(Locale.ROOT),
+                0,
+                labels,
+                "",
+                labels.getOrDefault("seller", form.required("destination")));
+    }
+
+    private static long transferAmount(Form form) {
+        form.required("amount");
+        return form.number("amount", 0, 1, Long.MAX_VALUE / 100);
     }
 }

@@ -1,5 +1,8 @@
 package pay.tessaly.gatewaysimulator.stripe;
 
+import tools.jackson.databind.JsonNode;
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -15,11 +18,34 @@ import tools.jackson.databind.node.ObjectNode;
 /** The lists, which are newest first. A page starts after an object, and not at a position. */
 record Reads(Account account, String url, Form form) {
     private static final long LATEST_S = Long.MAX_VALUE / 2_000_000;
+    private static final long INDEX_LAG_US = 3_600_000_000L;
+    private static final Pattern QUERY = Pattern.compile("status:'(\\w+)' AND created<(\\d{1,12})");
+
+    /** Stripe has such a limit, and doesn't say what it is. */
+    private static final int GROUP_MAX = 100;
 
     ObjectNode intents() {
         Stream<Intent> all = List.copyOf(account.stored().intents.values()).reversed().stream()
                 .filter(intent -> isInPeriod(intent.createdUs));
         return page(all, intent -> intent.id, intent -> views().intent(account.expired(intent)));
+    }
+
+    /** Its index is an hour behind, which is the most that Stripe admits to. Of Stripe's query language it knows one form. */
+    ObjectNode foundIntents() {
+        Matcher query = QUERY.matcher(form.required("query"));
+        if (!query.matches()) {
+            throw ApiError.invalid("", "The query can't be parsed.").with("param", "query");
+        }
+        long beforeUs = Math.min(Long.parseLong(query.group(2)) * 1_000_000, account.backend().nowUs() - INDEX_LAG_US);
+        String after = form.text("page");
+        Stream<Intent> older = List.copyOf(account.stored().intents.values()).reversed().stream();
+        Stream<Intent> found = after(after, older, intent -> intent.id)
+                .filter(intent -> intent.createdUs < beforeUs
+                        && account.status(account.expired(intent)).label().equals(query.group(1)));
+        ObjectNode json = page(found, intent -> intent.id, views()::intent).put("object", "search_result");
+        JsonNode data = json.path("data");
+        return json.put(
+                "next_page", json.path("has_more").asBoolean() ? data.path(data.size() - 1).path("id").asString() : null);
     }
 
     ObjectNode charges() {
@@ -28,6 +54,9 @@ record Reads(Account account, String url, Form form) {
             ids = List.of(form.text("payment_intent"));
         } else {
             ids = inGroup("pi_", () -> List.copyOf(account.stored().intents.keySet()));
+        }
+        if (!form.text("transfer_group").isEmpty() && ids.size() > GROUP_MAX) {
+            throw ApiError.invalid("", "The transfer group has too many charges.").with("param", "transfer_group");
         }
         Stream<Intent> charged = ids.reversed().stream()
                 .map(id -> account.intent(id, 400))
@@ -100,11 +129,7 @@ record Reads(Account account, String url, Form form) {
 
     private <T> ObjectNode page(Stream<T> all, Function<T, String> id, Function<T, ObjectNode> view) {
         int limit = (int) form.number("limit", 10, 1, 100);
-        String after = form.text("starting_after");
-        Stream<T> rest = after.isEmpty()
-                ? all
-                : all.dropWhile(each -> !id.apply(each).equals(after)).skip(1);
-        List<T> found = rest.limit(limit + 1L).toList();
+        List<T> found = after(form.text("starting_after"), all, id).limit(limit + 1L).toList();
         ObjectNode json = ControlJson.MAPPER
                 .createObjectNode()
                 .put("object", "list")
@@ -113,6 +138,10 @@ record Reads(Account account, String url, Form form) {
         ArrayNode data = json.putArray("data");
         found.stream().limit(limit).map(view).forEach(data::add);
         return json;
+    }
+
+    private static <T> Stream<T> after(String cursor, Stream<T> all, Function<T, String> id) {
+        return cursor.isEmpty() ? all : all.dropWhile(each -> !id.apply(each).equals(cursor)).skip(1);
     }
 
     private Views views() {

@@ -1,5 +1,7 @@
 package pay.tessaly.gatewaysimulator.stripe;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import java.util.ArrayList;
@@ -23,6 +25,15 @@ final class Stored {
     List<Transaction> transactions = new ArrayList<>();
 
     Map<String, Key> keys = new HashMap<>();
+
+    /** By reference, the refunds and transfers that have stored a 500 and have made nothing. */
+    Map<String, Unfinished> unfinished = new HashMap<>();
+
+    /** The references of calls that were refused with no object, and that the true record shows as declined. */
+    Set<String> refused = new HashSet<>();
+
+    /** Payment methods that have been put to their issuer without a customer, which Stripe allows once. */
+    Set<String> usedCards = new HashSet<>();
 
     /** By currency, the net of all transactions. */
     Map<String, Long> totals = new TreeMap<>();
@@ -59,6 +70,8 @@ final class Stored {
         int capture;
         long received;
         long canceledUs;
+        String cancellationReason = "";
+        int challengeRestarts;
         boolean hasExpired;
         boolean isReleased;
 
@@ -104,6 +117,9 @@ final class Stored {
             long createdUs,
             long listedUs,
             long availableUs) {}
+
+    /** @param isAbandoned Stripe's staff have said that they will never complete it */
+    record Unfinished(Endpoint endpoint, Form form, boolean isAbandoned) {}
 
     /** @param request the path and parameters that it was first used with */
     record Key(String request, long usedUs, int status, String body) {}

@@ -28,17 +28,17 @@ import tools.jackson.databind.node.ObjectNode;
 record StripeDialect(FakeStripe fake, Backend backend) implements Dialect {
     private static final int KEY_CHARS_MAX = 255;
 
-    private record Answer(int status, String body) {
+    private record Answer(int status, String body, boolean hasBegun) {
         static Answer of(Supplier<ObjectNode> call) {
             try {
-                return new Answer(200, call.get().toString());
+                return new Answer(200, call.get().toString(), true);
             } catch (ApiError error) {
                 return of(error);
             }
         }
 
         static Answer of(ApiError error) {
-            return new Answer(error.status, error.body().toString());
+            return new Answer(error.status, error.body().toString(), !error.precedesTheCall());
         }
     }
 
@@ -117,6 +117,9 @@ record StripeDialect(FakeStripe fake, Backend backend) implements Dialect {
                     backend.noteFault(reference);
                     return new Work.Answer(reference, () -> overLimit(limit));
                 }
+                if (fake.stored.terms.forbidden().contains(call.endpoint().route)) {
+                    throw new ApiError(403, "invalid_request_error", "", "The key lacks the permission for this call.");
+                }
                 form.allowOnly(call.endpoint().parameters);
                 if (!call.endpoint().isRead()) {
                     String key = Objects.requireNonNullElse(request.headers().get("idempotency-key"), "");
@@ -152,7 +155,7 @@ record StripeDialect(FakeStripe fake, Backend backend) implements Dialect {
             if (!known.request().equals(asked)) {
                 throw new ApiError(400, "idempotency_error", "", "The key was first used with other parameters.");
             }
-            return new Work.Answer(reference, () -> stored(new Answer(known.status(), known.body()), "true"));
+            return new Work.Answer(reference, () -> stored(new Answer(known.status(), known.body(), true), "true"));
         }
         String object = call.endpoint() == Endpoint.CREATE_REFUND
                 ? form.text("charge").replaceFirst("^ch_", "pi_") + form.text("payment_intent")
@@ -163,8 +166,8 @@ record StripeDialect(FakeStripe fake, Backend backend) implements Dialect {
             return new Work.Answer(reference, this::locked);
         }
         List<Integer> made = new ArrayList<>();
-        Answer answer = runWith(fault, call, form, latencyUs, made);
-        if (!key.isEmpty()) {
+        Answer answer = runWith(fault, call, form, reference, latencyUs, made);
+        if (!key.isEmpty() && answer.hasBegun) {
             fake.runningKeys.add(key);
             fake.stored.keys.put(key, new Stored.Key(asked, backend.nowUs(), answer.status, answer.body));
         }
@@ -174,26 +177,35 @@ record StripeDialect(FakeStripe fake, Backend backend) implements Dialect {
                 fake.lockedIntents.remove(object);
             }
             end(made);
-            return stored(answer, "");
+            return answer.hasBegun ? stored(answer, "") : response(answer);
         });
     }
 
     /** Stripe may complete a request that stored a 500 at any later time. It then obeys the object's state as it is by that time. */
-    private Answer runWith(Fault fault, Call call, Form form, long latencyUs, List<Integer> made) {
+    private Answer runWith(Fault fault, Call call, Form form, String reference, long latencyUs, List<Integer> made) {
+        Answer answer = fault == Fault.ERROR_BEFORE ? Answer.of(ApiError.internal()) : run(call, form, latencyUs, made);
+        if (!fault.answers500()) {
+            return answer;
+        }
+        if (answer.status != 200 && call.endpoint().isOutflow()) {
+            fake.stored.unfinished.put(reference, new Stored.Unfinished(call.endpoint(), form, false));
+        }
         Long completesMs = backend.breaches().errorCompletesMs();
-        if (fault != Fault.ERROR_BEFORE) {
-            Answer answer = run(call, form, latencyUs, made);
-            return fault.answers500() ? Answer.of(ApiError.internal()) : answer;
-        } else if (completesMs != null) {
-            backend.schedule(completesMs * 1000, () -> {
-                List<Integer> late = new ArrayList<>();
-                synchronized (fake) {
-                    run(call, form, 0, late);
-                }
-                end(late);
-            });
+        if (fault == Fault.ERROR_BEFORE && completesMs != null) {
+            backend.schedule(completesMs * 1000, () -> complete(call, form, reference));
         }
         return Answer.of(ApiError.internal());
+    }
+
+    private void complete(Call call, Form form, String reference) {
+        List<Integer> made = new ArrayList<>();
+        synchronized (fake) {
+            Stored.Unfinished unfinished = fake.stored.unfinished.get(reference);
+            if ((unfinished == null || !unfinished.isAbandoned()) && run(call, form, 0, made).status == 200) {
+                fake.stored.unfinished.remove(reference);
+            }
+        }
+        end(made);
     }
 
     private void end(List<Integer> made) {
@@ -227,7 +239,8 @@ record StripeDialect(FakeStripe fake, Backend backend) implements Dialect {
             case CREATE_INTENT -> views.intent(intents.create(form, latencyUs));
             case CONFIRM -> views.intent(intents.confirm(account.intent(call.id(), 404), form));
             case CAPTURE -> views.intent(intents.capture(account.intent(call.id(), 404), form));
-            case CANCEL -> views.intent(intents.cancel(account.intent(call.id(), 404)));
+            case CANCEL -> views.intent(intents.cancel(account.intent(call.id(), 404), form));
+case CREATE_CUSTOMER -> Views.object("customer", account.newId("cus_"));
             case CREATE_REFUND -> views.refund(new Outflows(account).refund(form, this::catchUp));
             default -> views.transfer(new Outflows(account).transfer(form));
         };
@@ -243,6 +256,7 @@ record StripeDialect(FakeStripe fake, Backend backend) implements Dialect {
             case TRANSFER -> views.transfer(account.transfer(call.id()));
             case DISPUTE -> views.dispute(account.ofCharge(call.id().replaceFirst("^dp_", "ch_"), 404));
             case INTENTS -> lists.intents();
+            case FOUND_INTENTS -> lists.foundIntents();
             case CHARGES -> lists.charges();
             case REFUNDS -> lists.refunds();
             case TRANSFERS -> lists.transfers();

@@ -14,6 +14,8 @@ import java.util.List;
  * @param lateRows the share of balance transactions that lists lack for up to {@code lateRowMs}
  * @param holdMs an intent that isn't captured within this time is canceled
  * @param lockTimeouts the share of requests that meet a lock of the provider's own
+ * @param reserveBps this share of each capture is moved into a reserve, by a transaction of its own
+ * @param forbidden calls that the key has no permission for, such as {@code GET transfers/*}
  */
 record Terms(
         int rate,
@@ -27,16 +29,18 @@ record Terms(
         double lateRows,
         long lateRowMs,
         long holdMs,
-        double lockTimeouts) {
+        double lockTimeouts,
+int reserveBps,
+List<String> forbidden) {
     /** A live account's limits and list prices. Its money is available at once, so that a demonstration can pay a seller. */
     static final Terms STANDARD =
-            new Terms(100, 25, List.of("usd", "eur", "gbp", "jpy"), 290, 30, 1500, 0, true, 0, 0, 604_800_000, 0);
+            new Terms(100, 25, FakeStripe.CURRENCIES, 290, 30, 1500, 0, true, 0, 0, 604_800_000, 0, 0, List.of());
 
     Terms {
         if (currencies.isEmpty() || !currencies.stream().allMatch(each -> each.matches("[a-z]{3}"))) {
             throw new IllegalArgumentException("currencies must be a list of codes in lower case");
         }
-        if (List.of(rate, endpointRate, feeBps, feeFixed, disputeFee, pendingMs, lateRowMs, holdMs).stream()
+        if (List.of(rate, endpointRate, feeBps, feeFixed, disputeFee, pendingMs, lateRowMs, holdMs, reserveBps).stream()
                 .anyMatch(each -> each.longValue() < 0)) {
             throw new IllegalArgumentException("rates, fees and times can't be negative");
         }

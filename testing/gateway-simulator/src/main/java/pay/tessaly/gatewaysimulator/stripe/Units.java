@@ -1,5 +1,6 @@
 package pay.tessaly.gatewaysimulator.stripe;
 
+import java.util.List;
 import java.util.Locale;
 
 /** The book counts in the minor units of ISO 4217. Stripe gives ISK and UGX two more digits, and MGA two fewer. */
@@ -18,6 +19,15 @@ final class Units {
             case "mga" -> amount * 100;
             default -> amount;
         };
+    }
+
+    /** Card networks take only two of a dinar's or a rial's three decimals. */
+    static void requireChargeable(long amount, String currency) {
+        if (List.of("bhd", "jod", "kwd", "omr", "tnd").contains(currency) && amount % 10 != 0) {
+            throw ApiError.invalid("", "An amount in " + currency + " must end in 0.")
+                    .with("param", "amount");
+        }
+        toBook(amount, currency);
     }
 
     static long fromBook(long amount, String currency) {

@@ -1,5 +1,7 @@
 package pay.tessaly.gatewaysimulator.stripe;
 
+import java.util.LinkedHashSet;
+import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -50,7 +52,7 @@ record Views(Account account) {
                 .put("amount_received", intent.received)
                 .put("capture_method", intent.isManual ? "manual" : "automatic")
                 .put("canceled_at", intent.canceledUs == 0 ? null : Long.valueOf(seconds(intent.canceledUs)))
-                .put("cancellation_reason", intent.hasExpired ? "automatic" : null)
+                .put("cancellation_reason", orNull(intent.cancellationReason))
                 .put("client_secret", intent.id + "_secret_fake")
                 .put("customer", orNull(intent.customer))
                 .put("latest_charge", account.hasCharge(intent) ? intent.chargeId() : null)
@@ -68,7 +70,7 @@ record Views(Account account) {
                     .put("type", "redirect_to_url")
                     .putObject("redirect_to_url")
                     .put("return_url", intent.returnUrl)
-                    .put("url", backend().challengeUrl(intent.authorization));
+                    .put("url", backend().challengeUrl(intent.authorization, intent.challengeRestarts));
         }
         return with(intent.metadata, json);
     }
@@ -102,6 +104,9 @@ record Views(Account account) {
                 .put("livemode", false)
                 .put("payment_intent", intent.id)
                 .put("transfer_group", orNull(intent.group));
+        json.putObject("outcome")
+                .put("type", failed ? "issuer_declined" : "authorized")
+                .put("reason", failed ? "generic_decline" : null);
         ObjectNode card =
                 json.putObject("payment_method_details").put("type", "card").putObject("card");
         if (!failed && intent.isManual) {
@@ -153,6 +158,7 @@ record Views(Account account) {
     ObjectNode transaction(Transaction row) {
         return money("balance_transaction", row.id(), row.amount(), row.currency(), row.createdUs())
                 .put("available_on", seconds(row.availableUs()))
+                .put("balance_type", "payments")
                 .put("exchange_rate", row.isConverted() ? Double.valueOf(1.1) : null)
                 .put("fee", row.fee())
                 .put("net", row.amount() - row.fee())
@@ -162,13 +168,16 @@ record Views(Account account) {
                 .put("type", row.type());
     }
 
+    /** It lists a currency only once that has had a transaction, which is the worse of what Stripe may do. */
     ObjectNode balance() {
         var balance = new Balance(account);
         ObjectNode json =
                 ControlJson.MAPPER.createObjectNode().put("object", "balance").put("livemode", false);
         ArrayNode available = json.putArray("available");
         ArrayNode pending = json.putArray("pending");
-        for (String currency : account.stored().terms.currencies()) {
+        Set<String> listed = new LinkedHashSet<>(account.stored().terms.currencies().subList(0, 1));
+        listed.addAll(account.stored().totals.keySet());
+        for (String currency : listed) {
             available.addObject().put("amount", balance.available(currency)).put("currency", currency);
             pending.addObject().put("amount", balance.pending(currency)).put("currency", currency);
         }

@@ -60,6 +60,9 @@ public final class Audit {
                                     + " entries were made during the run for ids that are not its own, so it can't vouch for them; is another client writing?");
         }
 
+        if (journal.isWhole()) {
+            gateway.fees.check();
+        }
         earlier.checkSample(history, ledger);
         gateway.market.check(journal.isWhole(), skewUs);
         if (journal.isWhole()) {

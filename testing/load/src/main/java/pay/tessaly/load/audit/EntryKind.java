@@ -25,7 +25,8 @@ enum EntryKind {
     REFUND_FAILED,
     PAYOUT_RESERVED,
     PAYOUT_PAID,
-    PAYOUT_FAILED;
+    PAYOUT_FAILED,
+    GATEWAY_FEE;
 
     private static final Map<String, EntryKind> BY_NAME =
             Stream.of(values()).collect(Collectors.toMap(EntryKind::toString, Function.identity()));
@@ -74,6 +75,7 @@ enum EntryKind {
                         .map(posting -> new Posting(
                                 posting.account(), /* debit= */ posting.credit(), /* credit= */ posting.debit()))
                         .toList();
+            case GATEWAY_FEE -> move(amount, Accounts.GATEWAY_FEES, CLEARING);
             case PAYOUT_RESERVED -> move(amount, payable, Accounts.inTransit(seller));
             case PAYOUT_PAID -> move(amount, Accounts.inTransit(seller), CLEARING);
             case PAYOUT_FAILED -> move(amount, Accounts.inTransit(seller), payable);

@@ -26,6 +26,7 @@ final class GatewayFacts {
     final Movements transferred;
     final MarketFacts market;
     final SpareHolds spareHolds;
+    final GatewayFees fees;
 
     private record Span(long fromUs, long toUs) {}
 
@@ -44,6 +45,7 @@ final class GatewayFacts {
         plan = history.plan();
         market = new MarketFacts(history);
         spareHolds = new SpareHolds(history);
+        fees = new GatewayFees(history.findings(), aloneSinceUs);
         checkouts = new GatewayTrail(plan.checkouts());
         transfers = new GatewayTrail(history.transferCount());
         authorizations = new Movements(plan.checkouts());
@@ -56,10 +58,14 @@ final class GatewayFacts {
     }
 
     int partOf(GatewayOperation operation) {
-        return plan.ids().partOf(operation.checkout(), operation.transfer());
+        return GatewayFees.isFee(operation) ? plan.part().ownerOf(operation.id().hashCode()) : plan.ids().partOf(operation.checkout(), operation.transfer());
     }
 
     synchronized void add(GatewayOperation operation) {
+        if (GatewayFees.isFee(operation)) {
+            fees.add(operation);
+            return;
+        }
         if (plan.ids().isMarketOrder(operation.checkout())) {
             operations.increment();
             market.add(operation);
@@ -109,7 +115,7 @@ final class GatewayFacts {
                 voidedUs[checkout] = Math.min(voidedUs[checkout], operation.decidedUs());
                 yield true;
             }
-            case PAYOUT, CHARGEBACK, PAYOUT_RETURN, CHARGEBACK_REVERSAL, FEE, BANK_TRANSFER, RESERVE_HOLD -> false;
+            case PAYOUT, CHARGEBACK, PAYOUT_RETURN, CHARGEBACK_REVERSAL, FEE, FEE_REVERSAL, BANK_TRANSFER, RESERVE_HOLD -> false;
         };
         if (!fits) {
             history.checkouts().broken(Promise.ONCE, checkout, "didn't ask for " + operation);

@@ -73,6 +73,10 @@ final class JournalFacts {
     }
 
     Visibility add(JournalEntry entry) {
+        if (GatewayFees.isFee(entry)) {
+            gateway.fees.add(entry);
+            return unclaimed(entry);
+        }
         if (plan.ids().isMarketOrder(entry.checkout())) {
             return new Visibility(unclaimed(entry).possibleUs(), gateway.market.add(entry));
         }
@@ -102,6 +106,9 @@ final class JournalFacts {
     }
 
     int partOf(JournalEntry entry) {
+        if (GatewayFees.isFee(entry)) {
+            return plan.part().ownerOf(entry.gatewayOperation().hashCode());
+        }
         return plan.ids().isRiskySeller(entry.seller())
                 ? plan.ids().partOfRiskySeller(entry.seller())
                 : plan.ids().partOf(entry.checkout(), transferId(entry));

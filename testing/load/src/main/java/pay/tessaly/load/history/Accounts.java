@@ -9,6 +9,7 @@ public final class Accounts {
     public static final String TAX = "platform:tax";
     public static final String REFUNDS_DUE = "platform:refunds_due";
 
+    public static final String GATEWAY_FEES = "platform:gateway_fees";
     public static final String GOODWILL = "platform:goodwill";
 
     private Accounts() {}

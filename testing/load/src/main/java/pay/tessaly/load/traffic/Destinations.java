@@ -7,6 +7,9 @@ import pay.tessaly.load.plan.Ids;
 
 /** Gives a seller a destination before each payout, if the cluster has a built-in connector, which pays nobody without one. */
 final class Destinations {
+    /** What the list of gateways has in the account of such a one. */
+    static final String BUILT_IN = "\"built-in:";
+
     private final Client client;
 
     /** Null until the cluster has said. */
@@ -23,7 +26,7 @@ final class Destinations {
                 if (answer.status() == 0 || answer.status() >= 500) {
                     failed.run();
                 } else {
-                    areNeeded = answer.bodyText().contains("\"built-in:");
+                    areNeeded = answer.bodyText().contains(BUILT_IN);
                     whenSet(seller, then, failed);
                 }
             });

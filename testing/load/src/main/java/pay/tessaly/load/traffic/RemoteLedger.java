@@ -1,5 +1,6 @@
 package pay.tessaly.load.traffic;
 
+import tools.jackson.databind.JsonNode;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -106,6 +107,34 @@ public final class RemoteLedger implements Ledger {
                         target,
                         read,
                         body -> Json.MAPPER.readTree(body).required("era").stringValue());
+    }
+
+    /** Whether the cluster calls a provider through a built-in connector. A release before 0.5 has no list of gateways. */
+    public boolean hasConnector() {
+        return get("/v1/gateways").join().response().bodyText().contains(Destinations.BUILT_IN);
+    }
+
+    /**
+     * Waits until the cluster has booked all that its provider lists by now, which includes the fees.
+     *
+     * @return what is wrong with its reconciliation, or empty
+     */
+    public String awaitReconciled() throws IOException, InterruptedException {
+        String target = "/v1/reconciliation?refresh=true";
+        long askedUs = clock.nowUs();
+        while (true) {
+            JsonNode status = await(target, get(target), Json.MAPPER::readTree);
+            long waitedMs = (clock.nowUs() - askedUs) / 1000;
+            if (status.path("at_rest").asBoolean(false)
+                    && status.path("lag_ms").asLong(Long.MAX_VALUE) < waitedMs
+                    && status.path("totals_match").asBoolean(false)
+                    && status.path("open_breaks").asLong(1) == 0) {
+                return "";
+            } else if (waitedMs > patience.toMillis()) {
+                return "reconciliation is still " + status;
+            }
+            Thread.sleep(RETRY_MS);
+        }
     }
 
     /** The most that `tpay age` has added to the indexes of any node that answers. */

@@ -33,6 +33,8 @@ public final class StripeMarket implements Scenario {
             "pm_card_visa",
             "pm_card_visa",
             "cus_1:pm_saved",
+            "cus_1:pm_card_authenticationRequiredSetupForOffSession:off_session",
+            "cus_1:pm_card_chargeDeclined",
             "pm_card_chargeDeclined",
             "tok_decline_capture",
             "tok_3ds");
@@ -55,11 +57,11 @@ public final class StripeMarket implements Scenario {
         world.sendOperatorAway();
         world.gateway()
                 .setTerms(
-                        "{\"currencies\": [\"usd\", \"isk\"], \"late_rows\": %s, \"late_row_ms\": %d, \"lock_timeouts\": %s, \"checks_balance\": true}"
+                        "{\"currencies\": [\"usd\", \"isk\"], \"late_rows\": %s, \"late_row_ms\": %d, \"lock_timeouts\": %s, \"reserve_bps\": %d}"
                                 .formatted(
                                         time.any(List.of(0.0, 0.2)),
                                         time.between(1, LATEST_ROW_MS),
-                                        time.any(List.of(0.0, 0.1))));
+                                        time.any(List.of(0.0, 0.1)), time.any(List.of(0, 500))));
         world.gateway()
                 .control(
                         "PUT",
@@ -83,7 +85,7 @@ public final class StripeMarket implements Scenario {
             world.gateway()
                     .control(
                             "POST",
-                            time.chance(0.5) ? "/sim/fees" : "/sim/bank-transfers",
+                            time.any(List.of("/sim/fees", "/sim/fee-reversals", "/sim/bank-transfers")),
                             "{\"currency\": \"USD\", \"amount\": 70}");
         }
     }
@@ -188,7 +190,7 @@ public final class StripeMarket implements Scenario {
 
     private static long netOf(OperationRecord operation) {
         return switch (operation.type()) {
-            case CAPTURE, BANK_TRANSFER -> operation.amount();
+            case CAPTURE, FEE_REVERSAL, BANK_TRANSFER -> operation.amount();
             case REFUND, PAYOUT, FEE -> -operation.amount();
             default -> 0;
         };

@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.world;
 
+import java.util.Set;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URI;
@@ -118,8 +119,8 @@ public final class CardGateway implements Surroundings {
     public void playStripe() {
         gateway.playAs(new FakeStripe(WEBHOOK_SECRET));
         rules = gateway.handler(this);
-        connector = new StripeConnector(WEBHOOK_SECRET);
-        setTerms("{\"rate\": 0, \"endpoint_rate\": 0}");
+        connector = new StripeConnector(WEBHOOK_SECRET, Set.of("EUR", "GBP", "JPY", "ISK"));
+        setTerms("{\"rate\": 0, \"endpoint_rate\": 0, \"currencies\": [\"usd\", \"eur\", \"gbp\", \"jpy\", \"isk\"]}");
         allowOneCapture();
     }
 

@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.stripe;
 
+import tools.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -69,6 +70,40 @@ class QuietStripeTest {
                         .at("/legs/0/charged_back")
                         .asLong())
                 .isEqualTo(900);
+    }
+
+    private static void assertReconciled(World world, int openBreaks) {
+        world.client().get("/v1/reconciliation?refresh=true");
+        world.time().passMs(MINUTE_MS);
+        JsonNode status = world.client().get("/v1/reconciliation");
+        assertThat(status.path("open_breaks").asInt()).as("%s", status).isEqualTo(openBreaks);
+    }
+
+    private static long balance(World world, String account) {
+        JsonNode shown = world.client().get("/v1/accounts/" + account + "?currency=USD");
+        return shown.path("debits").asLong() - shown.path("credits").asLong();
+    }
+
+    @Test
+    void aWonDisputeReturnsItsFee() {
+        World world = found(1, 86_400_000);
+        world.gateway().control("POST", "/sim/chargebacks", "{\"count\": 1}");
+        assertReconciled(world, 0);
+        assertThat(balance(world, "platform:gateway_fees")).isEqualTo(1556);
+        world.gateway().control("POST", "/sim/chargeback-reversals", "{\"count\": 1}");
+        assertReconciled(world, 0);
+        assertThat(balance(world, "platform:gateway_fees")).isEqualTo(56);
+    }
+
+    @Test
+    void aRowWhoseOriginalIsForbiddenOpensABreakAndHoldsUpNoOther() {
+        World world = found(1, 86_400_000);
+        put(world, "/v1/sellers/s1/payouts/p?wait=9", "{'currency': 'USD', 'amount': 200}");
+        world.gateway().setTerms("{\"forbidden\": [\"GET transfers/*\"]}");
+        world.gateway().control("POST", "/sim/payout-returns", "{\"count\": 1}");
+        put(world, "/v1/checkouts/later?wait=9", ORDER.formatted("USD"));
+        assertReconciled(world, 1);
+        assertThat(balance(world, "platform:gateway_fees")).isEqualTo(112);
     }
 
     @Test
