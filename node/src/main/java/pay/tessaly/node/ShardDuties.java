@@ -91,7 +91,14 @@ record ShardDuties(
     private Duties ofLedger(Stint stint) {
         Ledger ledger = state.part(Ledger.class);
         LedgerDuties.Factory backOffice = (leader, gate) -> new BackOffice(
-                new RunDriver(site.reactor(), leader, site.shard().id(), ledger.finance(), feeds, gate),
+                new RunDriver(
+                        site.reactor(),
+                        leader,
+                        site.shard().id(),
+                        ledger.finance(),
+                        feeds,
+                        gate,
+                        gateways.lineOn(site.reactor())),
                 new Verifier(site.reactor(), leader, site.shard().id(), verifying));
         return ofBothKinds(new LedgerLeader(site, stint, ledger, backOffice), stint)
                 .with(PartTag.APPROVALS, new ApprovalDuty(site.reactor().loop(), stint, state.part(Approvals.class)))

@@ -1,7 +1,7 @@
 package pay.tessaly.stripe;
 
-import java.util.Set;
 import java.util.Locale;
+import java.util.Set;
 import tools.jackson.databind.JsonNode;
 
 /** Stripe writes ISK and UGX with two decimals, which ISO 4217 doesn't give them, and MGA with none, where that gives it two. */

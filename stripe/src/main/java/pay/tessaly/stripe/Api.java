@@ -86,7 +86,8 @@ record Api(Errand errand) {
         String query = form.encoded().isEmpty() ? "" : '?' + form.encoded();
         send(Request.get("/v1/" + path + query, headers), 1, answer -> {
             if (answer.is(object)
-                    && (!List.of("list", "search_result").contains(object) || answer.body.path("data").isArray())) {
+                    && (!List.of("list", "search_result").contains(object)
+                            || answer.body.path("data").isArray())) {
                 then.accept(answer.body);
             } else if (answer.status == 404 && codeOf(answer.error(), "").equals("resource_missing")) {
                 errand.fail(Failure.NO_SUCH_OPERATION);

@@ -47,7 +47,8 @@ record Holds(Api api) {
         return page.path("data")
                 .valueStream()
                 .map(Intent::new)
-                .filter(intent -> intent.is("requires_capture") && !intent.reference().isEmpty())
+                .filter(intent ->
+                        intent.is("requires_capture") && !intent.reference().isEmpty())
                 .map(Intent::reference)
                 .toList();
     }

@@ -89,7 +89,9 @@ record Intent(JsonNode json, JsonNode charge) {
         } else if (!json.path("cancellation_reason").asString("").equals(UNAUTHENTICATED)) {
             return "canceled";
         }
-        return Labels.OWN.get(json, CHALLENGEABLE).isEmpty() ? "authentication_required" : "payment_intent_authentication_failure";
+        return Labels.OWN.get(json, CHALLENGEABLE).isEmpty()
+                ? "authentication_required"
+                : "payment_intent_authentication_failure";
     }
 
     /** Only for one that is captured. A capture by hand, in Stripe's dashboard, counts as the order's too. */

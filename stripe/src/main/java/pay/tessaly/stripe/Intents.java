@@ -1,10 +1,10 @@
 package pay.tessaly.stripe;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import pay.tessaly.engine.connector.Connector.Order;
 import pay.tessaly.engine.connector.Errand.Failure;
 import pay.tessaly.engine.connector.Operation;
@@ -129,28 +129,42 @@ record Intents(Api api) {
         Form form = Labels.CAPTURE
                 .add(order, new Form())
                 .with("amount_to_capture", Amounts.toStripe(order.amount(), order.currency()));
-        Consumer<String> giveUp = code -> cancel(order.subject(), "", ended -> then.accept(ended.isCaptured() ? ended.capture() : Operation.refused(order, code)));
+        Consumer<String> giveUp = code -> cancel(
+                order.subject(),
+                "",
+                ended -> then.accept(ended.isCaptured() ? ended.capture() : Operation.refused(order, code)));
         if (!Amounts.fitsCard(order.amount(), order.currency())) {
             giveUp.accept("amount_not_whole");
             return;
         }
         String id = order.subject();
-        post(id, "capture", form, api.newKey(), answer -> take(id, answer, (intent, refusal) -> {
-            if (intent.isCaptured()) {
-                then.accept(intent.capture());
-            } else if (intent.isCanceled()) {
-                then.accept(Operation.refused(order, "authorization_canceled"));
-            } else if (refusal.isEmpty() || intent.is("processing")) {
-                api.errand().fail(Failure.BUSY);
-            } else if (answer.status() == 402 || !intent.is("requires_capture") || refusal.equals("amount_too_small")) {
-                // Until the intent is canceled, a copy that is held up or a stored 500 could still capture it.
-                giveUp.accept(refusal);
-            } else {
-                // The card is good, and its goods may have shipped. So the hold stays until the order times out.
-                LOG.warn("Stripe refuses to capture {}, with {}; capture it in the dashboard, or cancel the order", id, refusal);
-                api.errand().fail(Failure.BUSY);
-            }
-        }));
+        post(
+                id,
+                "capture",
+                form,
+                api.newKey(),
+                answer -> take(id, answer, (intent, refusal) -> {
+                    if (intent.isCaptured()) {
+                        then.accept(intent.capture());
+                    } else if (intent.isCanceled()) {
+                        then.accept(Operation.refused(order, "authorization_canceled"));
+                    } else if (refusal.isEmpty() || intent.is("processing")) {
+                        api.errand().fail(Failure.BUSY);
+                    } else if (answer.status() == 402
+                            || !intent.is("requires_capture")
+                            || refusal.equals("amount_too_small")) {
+                        // Until the intent is canceled, a copy that is held up or a stored 500 could still capture it.
+                        giveUp.accept(refusal);
+                    } else {
+                        // The card is good, and its goods may have shipped. So the hold stays until the order times
+                        // out.
+                        LOG.warn(
+                                "Stripe refuses to capture {}, with {}; capture it in the dashboard, or cancel the order",
+                                id,
+                                refusal);
+                        api.errand().fail(Failure.BUSY);
+                    }
+                }));
     }
 
     void release(Order order, Consumer<Operation> then) {
@@ -160,13 +174,18 @@ record Intents(Api api) {
     /** Gives the intent once it is canceled or captured. */
     private void cancel(String id, String reason, Consumer<Intent> then) {
         Form form = new Form().with("cancellation_reason", reason);
-        post(id, "cancel", form, api.newKey(), answer -> take(id, answer, (intent, _) -> {
-            if (intent.isCanceled() || intent.isCaptured()) {
-                then.accept(intent);
-            } else {
-                api.errand().fail(Failure.BUSY);
-            }
-        }));
+        post(
+                id,
+                "cancel",
+                form,
+                api.newKey(),
+                answer -> take(id, answer, (intent, _) -> {
+                    if (intent.isCanceled() || intent.isCaptured()) {
+                        then.accept(intent);
+                    } else {
+                        api.errand().fail(Failure.BUSY);
+                    }
+                }));
     }
 
     private void post(String id, String verb, Form form, String key, Consumer<Api.Answer> then) {

@@ -1,11 +1,11 @@
 package pay.tessaly.stripe;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import pay.tessaly.engine.connector.Connector.Order;
 import pay.tessaly.engine.connector.Errand.Failure;
 import pay.tessaly.engine.connector.Operation;
@@ -30,7 +30,9 @@ record Outflows(Api api) {
 
     private void pay(
             Order order, String object, Form form, Function<JsonNode, Operation> reader, Consumer<Operation> then) {
-        if (object.equals("refund") ? Amounts.fitsCard(order.amount(), order.currency()) : Amounts.fits(order.amount(), order.currency())) {
+        if (object.equals("refund")
+                ? Amounts.fitsCard(order.amount(), order.currency())
+                : Amounts.fits(order.amount(), order.currency())) {
             Labels.OWN.add(order, form).with("amount", Amounts.toStripe(order.amount(), order.currency()));
             send(order, object, form, false, json -> then.accept(reader.apply(json)), then);
         } else {

@@ -20,6 +20,7 @@ import pay.tessaly.engine.gateway.OpenHolds;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.http.Request;
 import pay.tessaly.money.saga.OperationRef;
+import tools.jackson.databind.JsonNode;
 
 /** Takes card payments into a platform's Stripe account, and pays sellers by transfers to their connected accounts. */
 public final class StripeConnector implements Connector {
@@ -72,8 +73,26 @@ public final class StripeConnector implements Connector {
                     }
                     then.accept(new Account(
                             Api.idIn(account) + (balance.path("livemode").asBoolean(false) ? ":live" : ":test"),
-settled));
+                            settled));
                 }));
+    }
+
+    @Override
+    public void balance(Errand errand, String currency, Consumer<Balance> then) {
+        new Api(errand)
+                .get(
+                        "balance",
+                        new Form(),
+                        "balance",
+                        balance -> then.accept(new Balance(
+                                sumOf(balance.path("available"), currency), sumOf(balance.path("pending"), currency))));
+    }
+
+    private static long sumOf(JsonNode amounts, String currency) {
+        return amounts.valueStream()
+                .filter(each -> Amounts.currencyOf(each).equals(currency))
+                .mapToLong(each -> Amounts.in(each, "amount"))
+                .sum();
     }
 
     @Override

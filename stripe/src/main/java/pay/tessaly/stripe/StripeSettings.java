@@ -1,7 +1,7 @@
 package pay.tessaly.stripe;
 
-import java.util.Locale;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -31,11 +31,13 @@ public record StripeSettings(String key, String webhookSecret, Set<String> curre
         }
         if (!key.matches("[sr]k_(test|live)_\\w+")) {
             throw new IllegalArgumentException(
-                    KEY_VARIABLE + " must be a secret or restricted key, which starts with sk_test_, sk_live_, rk_test_ or rk_live_");
+                    KEY_VARIABLE
+                            + " must be a secret or restricted key, which starts with sk_test_, sk_live_, rk_test_ or rk_live_");
         }
         String currencies = environment.apply(CURRENCIES_VARIABLE).strip().toUpperCase(Locale.ROOT);
         if (!currencies.matches("([A-Z]{3}(, ?[A-Z]{3})*)?")) {
-            throw new IllegalArgumentException(CURRENCIES_VARIABLE + " must be codes with commas between, such as EUR,GBP");
+            throw new IllegalArgumentException(
+                    CURRENCIES_VARIABLE + " must be codes with commas between, such as EUR,GBP");
         }
         return new StripeSettings(
                 key,

@@ -1,15 +1,15 @@
 package pay.tessaly.stripe;
 
-import pay.tessaly.engine.json.Json;
-import pay.tessaly.engine.connector.Errand.Failure;
-import pay.tessaly.engine.connector.Errand;
-import java.util.Set;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import pay.tessaly.engine.connector.Connector.Page;
+import pay.tessaly.engine.connector.Errand;
+import pay.tessaly.engine.connector.Errand.Failure;
 import pay.tessaly.engine.connector.Transaction;
 import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.json.Json;
 import tools.jackson.databind.JsonNode;
 
 /** Turns balance transactions into rows of the settlement feed. A type that isn't named here opens a break, with Stripe's name for it. */

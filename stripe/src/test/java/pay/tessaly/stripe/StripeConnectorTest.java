@@ -1,24 +1,24 @@
 package pay.tessaly.stripe;
 
-import pay.tessaly.engine.gateway.OpenHolds;
-import pay.tessaly.engine.connector.Transaction;
-import java.net.URLDecoder;
-import java.util.stream.IntStream;
-import java.util.Objects;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.net.URLDecoder;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.engine.connector.Connector;
 import pay.tessaly.engine.connector.Errand.Failure;
 import pay.tessaly.engine.connector.Operation;
+import pay.tessaly.engine.connector.Transaction;
+import pay.tessaly.engine.gateway.OpenHolds;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
@@ -299,14 +299,21 @@ class StripeConnectorTest {
     @ParameterizedTest
     @CsvSource({"payments, 1", "refund_and_dispute_prefunding, 1", "issuing, 0"})
     void aTopUpOfTheIssuingBalanceIsNotOurs(String balance, int rows) {
-        var topUp = Json.MAPPER.createObjectNode().put("id", "txn_1").put("type", "topup").put("amount", 5);
-        assertThat(Transactions.of(topUp.put("balance_type", balance), topUp.path("source")).rows()).hasSize(rows);
+        var topUp = Json.MAPPER
+                .createObjectNode()
+                .put("id", "txn_1")
+                .put("type", "topup")
+                .put("amount", 5);
+        assertThat(Transactions.of(topUp.put("balance_type", balance), topUp.path("source"))
+                        .rows())
+                .hasSize(rows);
     }
 
     private static String disputes(int count) {
         return IntStream.rangeClosed(1, count)
                 .mapToObj(
-                        "{'id': 'txn_%1$d', 'type': 'adjustment', 'reporting_category': 'dispute', 'amount': -5, 'source': {'object': 'dispute', 'charge': 'ch_%1$d'}}"::formatted)
+                        "{'id': 'txn_%1$d', 'type': 'adjustment', 'reporting_category': 'dispute', 'amount': -5, 'source': {'object': 'dispute', 'charge': 'ch_%1$d'}}"
+                                ::formatted)
                 .collect(Collectors.joining(", ", "{'object': 'list', 'data': [", "]}"));
     }
 
@@ -373,7 +380,8 @@ class StripeConnectorTest {
         assertThat(connector.subjectOf(event, 1_301_000)).isNull();
         assertThat(new StripeConnector("whsec_other", Set.of("EUR")).subjectOf(event, 1_000_000))
                 .isNull();
-        assertThat(new StripeConnector("", Set.of("EUR")).subjectOf(event, 1_000_000)).isNull();
+        assertThat(new StripeConnector("", Set.of("EUR")).subjectOf(event, 1_000_000))
+                .isNull();
         assertThat(connector.subjectOf(
                         event("t=1000,v0=291d03e2e8ca99ce6b2dd4a86974b888822bbc53e44c7c5718da223c4c86d444"), 1_000_000))
                 .isNull();

@@ -121,7 +121,7 @@ public final class ClusterRoutes {
                                             "cluster", exchange.placement().clusterName())));
         } else if (node.view().hasPlacement()) {
             String clock = node.clock().whyUnchecked();
-throw Problem.unavailable(clock.isEmpty() ? "the shards are electing their first leaders" : clock);
+            throw Problem.unavailable(clock.isEmpty() ? "the shards are electing their first leaders" : clock);
         } else if (body.flag("ignore_earlier_cluster")) {
             found(founding);
         } else {

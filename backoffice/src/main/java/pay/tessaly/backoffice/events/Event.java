@@ -123,7 +123,7 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
             case CAPTURE_FAILURE -> "capture.failed";
             case REFUND_FAILURE -> "refund.returned";
             case FEE -> "fee.booked";
-case FEE_REVERSAL -> EventTypes.FEE_REVERSED;
+            case FEE_REVERSAL -> EventTypes.FEE_REVERSED;
             case BANK_TRANSFER -> "bank_transfer.booked";
             case CAPTURE, REFUND, PAYOUT, PAYOUT_RETURN, PAYOUT_FAILURE, UNKNOWN, UNKNOWN_IN, UNKNOWN_OUT -> "";
         };

@@ -61,7 +61,8 @@ public final class EventTypes {
                             DECLINED,
                             SETTINGS_CHANGED,
                             DEBT_REPAID,
-                            DEBT_WRITTEN_OFF, FEE_REVERSED),
+                            DEBT_WRITTEN_OFF,
+                            FEE_REVERSED),
                     OF_APPROVALS)
             .flatMap(List::stream)
             .toList();

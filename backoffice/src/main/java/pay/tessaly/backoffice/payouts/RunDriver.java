@@ -12,6 +12,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.connector.ProviderLine;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.leader.RunGate;
@@ -68,12 +69,24 @@ public final class RunDriver {
 
     private final Map<String, RunAllowance> allowances = new HashMap<>();
 
+    /** Null unless the node has a built-in connector. */
+    private final @Nullable ProviderLine line;
+
+    private final Map<String, AvailableFunds> available = new HashMap<>();
+
     private boolean stepping;
     private boolean asking;
     private boolean ended;
 
     public RunDriver(
-            Reactor reactor, Leader leader, int shard, Finance finance, List<Settlements> feeds, RunGate gate) {
+            Reactor reactor,
+            Leader leader,
+            int shard,
+            Finance finance,
+            List<Settlements> feeds,
+            RunGate gate,
+            @Nullable ProviderLine line) {
+        this.line = line;
         this.reactor = reactor;
         this.leader = leader;
         this.shard = shard;
@@ -133,6 +146,7 @@ public final class RunDriver {
         List<String> runs = due.stream().map(Sweep::run).toList();
         funds.keySet().retainAll(runs);
         allowances.keySet().retainAll(runs);
+        available.keySet().retainAll(runs);
         stepping = !ended && !due.isEmpty() && !finance.holds().stopAll();
         if (!stepping) {
             return;
@@ -177,6 +191,11 @@ public final class RunDriver {
                         .sum()
                 - gate.awaitingOperator();
         int room = isNext && read.isOnTurn() ? Math.max(0, MAX_PAYOUTS_UNDER_WAY / sideBySide - underWay) : 0;
+        if (line != null && room > 0) {
+            room = available
+                    .computeIfAbsent(sweep.run(), _ -> new AvailableFunds(reactor, shard, finance.sweeps(), line))
+                    .allow(sweep, Math.min(most, room));
+        }
         int wanted = Math.min(most, ready + room);
         int granted = leader.holdsLease() ? gate.take(sweep.gateway(), shut, wanted) : 0;
         if (granted > 0) {
@@ -241,5 +260,8 @@ public final class RunDriver {
 
     public void end() {
         ended = true;
+        if (line != null) {
+            line.close();
+        }
     }
 }

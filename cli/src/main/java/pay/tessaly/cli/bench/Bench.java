@@ -93,9 +93,9 @@ record Bench(
     }
 
     Result run(List<Instrument> instruments) throws IOException, InterruptedException {
-        String stripeTerms = conditions.stripeTerms();
-        Secrets secrets =
-                stripeTerms == null ? Secrets.fresh() : Secrets.fresh().forFakeStripe();
+        Secrets secrets = conditions.stripe() == Conditions.Stripe.NONE
+                ? Secrets.fresh()
+                : Secrets.fresh().forFakeStripe();
         try (RunFolder folder = RunFolder.create(keep)) {
             LocalCluster cluster = new LocalCluster(
                     spec(folder.path(), secrets), tls, conditions.install(folder.path()), conditions.gatewayFlags());
@@ -114,9 +114,9 @@ record Bench(
                     conditions.topology().delay(cluster.relays(), shape.nodes());
                 }
                 replicas = cluster.start(archive).replicas();
-                if (stripeTerms != null) {
+                if (conditions.stripe() == Conditions.Stripe.UNLIMITED) {
                     new AdminClient(cluster.gatewayUrl(), secrets.gatewayKey())
-                            .require("PUT", "/sim/provider", stripeTerms);
+                            .require("PUT", "/sim/provider", "{\"rate\": 0, \"endpoint_rate\": 0}");
                 }
                 conditions.aging().pad(cluster);
                 if (conditions.topology().leadersNearClients()) {

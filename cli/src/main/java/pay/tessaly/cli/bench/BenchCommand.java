@@ -160,7 +160,9 @@ public final class BenchCommand implements Callable<Integer> {
                         conditions.slowNode(nodes, workload.durationS()),
                         gatewayFlags(),
                         cold,
-                        stripeTerms(),
+                        stripeUnlimited
+                                ? Conditions.Stripe.UNLIMITED
+                                : stripe ? Conditions.Stripe.LIMITED : Conditions.Stripe.NONE,
                         new Aging("--aged", agedCheckouts)));
         if (json != null) {
             prepare("--json", json);
@@ -182,10 +184,6 @@ public final class BenchCommand implements Callable<Integer> {
             flags.add("--one-capture");
         }
         return flags;
-    }
-
-    private @Nullable String stripeTerms() {
-        return stripeUnlimited ? "{\"rate\": 0, \"endpoint_rate\": 0}" : stripe ? "{}" : null;
     }
 
     /** Fails before the run rather than after it, and leaves no older report to be taken for this run's. */

@@ -11,19 +11,22 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.LocalCluster;
 import pay.tessaly.cli.local.LocalCluster.Extras;
 
-/**
- * What a run's cluster has to cope with, beside its workload.
- *
- * @param stripeTerms for {@code /sim/provider}, or null unless the gateway plays Stripe
- */
+/** What a run's cluster has to cope with, beside its workload. */
 record Conditions(
         Topology topology,
         @Nullable SlowNode slow,
         List<String> gatewayFlags,
         boolean cold,
-        @Nullable String stripeTerms,
+        Stripe stripe,
         Aging aging) {
-    static final Conditions IDEAL = new Conditions(Topology.LOOPBACK, null, List.of(), false, null, Aging.NONE);
+    static final Conditions IDEAL = new Conditions(Topology.LOOPBACK, null, List.of(), false, Stripe.NONE, Aging.NONE);
+
+    /** Whether the gateway plays Stripe, and with a live account's rate limits or none. */
+    enum Stripe {
+        NONE,
+        LIMITED,
+        UNLIMITED
+    }
 
     boolean needsRelays() {
         return topology.needsRelays() || (slow != null && slow.slowdown() instanceof Slowdown.Network);

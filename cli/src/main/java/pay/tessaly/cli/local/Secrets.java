@@ -1,11 +1,11 @@
 package pay.tessaly.cli.local;
 
-import pay.tessaly.gatewaysimulator.stripe.FakeStripe;
 import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.Map;
+import pay.tessaly.gatewaysimulator.stripe.FakeStripe;
 import pay.tessaly.stripe.StripeSettings;
 
 /** The four secrets that a cluster and its simulated gateway share. */
@@ -40,8 +40,8 @@ public record Secrets(String adminKey, String clusterSecret, String gatewayKey, 
             variables.put("TPAY_GATEWAY_KEY", "");
             variables.put(StripeSettings.KEY_VARIABLE, gatewayKey);
             variables.put(StripeSettings.WEBHOOK_VARIABLE, webhookSecret);
-variables.put(StripeSettings.CURRENCIES_VARIABLE, String.join(",", FakeStripe.CURRENCIES));
-}
+            variables.put(StripeSettings.CURRENCIES_VARIABLE, String.join(",", FakeStripe.CURRENCIES));
+        }
         return variables;
     }
 

@@ -43,7 +43,7 @@ public record ClearingPosting(String operation, String owner, String type, Strin
     static String standIn(String typeOrKind) {
         return switch (typeOrKind) {
             case "fee", "gateway_fee" -> "#fee";
-case "fee_reversal", "gateway_fee_reversed" -> "#fee_reversal";
+            case "fee_reversal", "gateway_fee_reversed" -> "#fee_reversal";
             case "bank_transfer", "transfer_to_bank", "transfer_from_bank" -> "#bank_transfer";
             default -> "";
         };

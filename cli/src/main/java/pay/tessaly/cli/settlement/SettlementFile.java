@@ -37,7 +37,7 @@ public final class SettlementFile {
             Map.entry("refund_failure", 1),
             Map.entry("payout_failure", 1),
             Map.entry("fee_reversal", 1),
-Map.entry("refund", -1),
+            Map.entry("refund", -1),
             Map.entry("payout", -1),
             Map.entry("chargeback", -1),
             Map.entry("capture_failure", -1),

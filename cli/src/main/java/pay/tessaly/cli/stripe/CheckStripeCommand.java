@@ -1,7 +1,5 @@
 package pay.tessaly.cli.stripe;
 
-import java.util.Map;
-import java.util.Set;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -10,7 +8,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.CommandFailure;
@@ -80,7 +80,8 @@ public final class CheckStripeCommand implements Callable<Integer> {
                 throw CommandFailure.misuse("set " + StripeSettings.KEY_VARIABLE + " to a sandbox's secret key");
             }
             if (settings.isLive()) {
-                throw CommandFailure.misuse(StripeSettings.KEY_VARIABLE + " is a live key, and this check takes only a sandbox's");
+                throw CommandFailure.misuse(
+                        StripeSettings.KEY_VARIABLE + " is a live key, and this check takes only a sandbox's");
             }
             return settings;
         } catch (IllegalArgumentException wrong) {
@@ -102,7 +103,8 @@ public final class CheckStripeCommand implements Callable<Integer> {
         return parsed;
     }
 
-    private boolean run(StripeAccess stripe, String currency, Set<String> others) throws IOException, InterruptedException {
+    private boolean run(StripeAccess stripe, String currency, Set<String> others)
+            throws IOException, InterruptedException {
         long startS = stripe.nowS();
         if (Math.abs(startS - Instant.now().getEpochSecond()) > MAX_CLOCK_ERROR_S) {
             // The relay dates its answers by this machine's clock, so the cluster would look for transactions at the
@@ -117,12 +119,14 @@ public final class CheckStripeCommand implements Callable<Integer> {
                 folder, Founding.Shape.fullyReplicated(NODES), ports, secrets, null, Duration.ofHours(24), false);
         try (Closeable scratch = () -> Folders.delete(folder);
                 var relay = new RoughRelay(ports.gateway(), secrets.gatewayKey(), stripe);
-                var cluster = new LocalCluster(spec, false, Map.of(StripeSettings.CURRENCIES_VARIABLE, String.join(",", others)))) {
+                var cluster = new LocalCluster(
+                        spec, false, Map.of(StripeSettings.CURRENCIES_VARIABLE, String.join(",", others)))) {
             OnInterrupt.close(cluster, scratch);
             System.out.println("Starting a scratch cluster...");
             cluster.startNodes(null);
             boolean passed = new StripeChecks(
-                            cluster.admin(cluster.nodes().getFirst()), stripe, currency, destination, startS).run(others);
+                            cluster.admin(cluster.nodes().getFirst()), stripe, currency, destination, startS)
+                    .run(others);
             System.out.printf(
                     "%d writes raced a twin and lost their first answer.%n%s%n",
                     relay.racedWrites(), passed ? "PASS" : "FAIL");

@@ -65,7 +65,8 @@ final class RoughRelay implements Closeable {
             return;
         }
         String key = Objects.requireNonNullElse(exchange.getRequestHeaders().getFirst("Idempotency-Key"), "");
-        String form = new String(exchange.getRequestBody().readAllBytes(), UTF_8).replace("metadata%5B" + OWN_LABEL, "metadata%5B" + LABEL);
+        String form = new String(exchange.getRequestBody().readAllBytes(), UTF_8)
+                .replace("metadata%5B" + OWN_LABEL, "metadata%5B" + LABEL);
         try {
             if (!key.isEmpty() && seenWrites.add(target + ' ' + form)) {
                 race(target, key, form);
@@ -80,8 +81,9 @@ final class RoughRelay implements Closeable {
 
     /** A write that rests on its intent's state has a random key, and its twin has another, as a second leader's copy would. */
     private void race(String target, String key, String form) {
-        String twinKey =
-                target.startsWith("/v1/payment_intents/") && !key.startsWith("pi_") ? UUID.randomUUID().toString() : key;
+        String twinKey = target.startsWith("/v1/payment_intents/") && !key.startsWith("pi_")
+                ? UUID.randomUUID().toString()
+                : key;
         raced.incrementAndGet();
         CompletableFuture.allOf(
                         stripe.send(target, key, form, "answer dropped"),

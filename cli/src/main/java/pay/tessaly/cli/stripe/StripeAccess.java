@@ -1,6 +1,5 @@
 package pay.tessaly.cli.stripe;
 
-import java.util.UUID;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.URI;
@@ -12,6 +11,7 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import pay.tessaly.cli.local.CommandFailure;

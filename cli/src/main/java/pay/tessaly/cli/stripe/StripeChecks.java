@@ -1,21 +1,22 @@
 package pay.tessaly.cli.stripe;
 
-import pay.tessaly.stripe.StripeSettings;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.net.URLEncoder;
-import java.util.TreeSet;
-import java.util.Set;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.AdminClient;
 import pay.tessaly.cli.local.CommandFailure;
+import pay.tessaly.stripe.StripeSettings;
 import tools.jackson.databind.JsonNode;
 
 /** Takes a few payments through a scratch cluster, and then compares its ledger with what Stripe lists. */
@@ -104,8 +105,10 @@ final class StripeChecks {
             });
         }
         check("a transfer that Stripe refuses fails with Stripe's code", this::refuseTransfer);
-        check("the search for open holds is accepted", () -> stripe.get(
-                "/v1/payment_intents/search?query=" + URLEncoder.encode(StripeSettings.queryOfHolds(startS), UTF_8)));
+        check(
+                "the search for open holds is accepted",
+                () -> stripe.get("/v1/payment_intents/search?query="
+                        + URLEncoder.encode(StripeSettings.queryOfHolds(startS), UTF_8)));
         check("a dispute is booked", () -> {
             order("disputed", "pm_card_createDispute", "", "completed");
             await(
@@ -154,10 +157,12 @@ final class StripeChecks {
         expected.put(other, SALE);
         String charge = intentOf(other).path("latest_charge").asString("");
         Instant deadline = Instant.now().plus(PATIENCE);
-        JsonNode rows;
-        while ((rows = stripe.get("/v1/balance_transactions?source=" + charge).path("data")).isEmpty()) {
+        String target = "/v1/balance_transactions?source=" + charge;
+        JsonNode rows = stripe.get(target).path("data");
+        while (rows.isEmpty()) {
             require(Instant.now().isBefore(deadline), "after two minutes, Stripe lists no transaction for it");
             Thread.sleep(POLL);
+            rows = stripe.get(target).path("data");
         }
         String settled = rows.path(0).path("currency").asString("");
         require(
@@ -166,9 +171,13 @@ final class StripeChecks {
     }
 
     private void comparePage(String id) throws InterruptedException {
-        String shown = node.require("GET", "/v1/checkouts/" + id, "").at("/action/url").asString("");
+        String shown =
+                node.require("GET", "/v1/checkouts/" + id, "").at("/action/url").asString("");
         require(
-                !shown.isEmpty() && shown.equals(intentOf(id).at("/next_action/redirect_to_url/url").asString("")),
+                !shown.isEmpty()
+                        && shown.equals(intentOf(id)
+                                .at("/next_action/redirect_to_url/url")
+                                .asString("")),
                 "the checkout shows another page than its intent has");
     }
 

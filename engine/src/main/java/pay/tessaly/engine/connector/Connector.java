@@ -44,6 +44,14 @@ public interface Connector {
      */
     record Page(List<Transaction> transactions, String next) {}
 
+    /**
+     * The account's money in one currency.
+     *
+     * @param available what a payout can draw on now
+     * @param pending what will become available by itself
+     */
+    record Balance(long available, long pending) {}
+
     /** The operation that an event makes worth reading. */
     record Subject(String operation, String reference) {
         public static final Subject NONE = new Subject("", "");
@@ -56,6 +64,8 @@ public interface Connector {
     long keyTtlMs();
 
     void account(Errand errand, Consumer<Account> then);
+
+    void balance(Errand errand, String currency, Consumer<Balance> then);
 
     /** All calls with one key make one operation between them. */
     void create(Errand errand, Order order, Consumer<Operation> then);

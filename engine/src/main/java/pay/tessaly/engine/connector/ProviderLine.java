@@ -4,12 +4,13 @@ import java.net.URI;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.gateway.GatewayAccounts;
 import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayLinks;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.gateway.HttpGateway;
 
-/** The log's own client for the provider, so that a large page never holds up a payment. It follows the roster's address and key. */
+/** A duty's own client for the provider, so that a large page of the log never holds up a payment. It follows the roster's address and key. */
 public final class ProviderLine {
     private final NodeConnector connector;
     private final Reactor reactor;
@@ -57,7 +58,18 @@ public final class ProviderLine {
         connector.calls().transactions(errand, fromS, toS, after, then);
     }
 
-    void close() {
+    /** Fails until the cluster's account is bound, and this node's key is known to be of it. */
+    public void balance(String currency, long timeoutMs, Consumer<Connector.Balance> then, Runnable failed) {
+        String bound = GatewayAccounts.of(reactor.view().newest()).accountAt(0);
+        if (bound == null || !leadsTo(bound) || route == null) {
+            failed.run();
+            return;
+        }
+        Errand errand = connector.errand(reactor, route.client, route.key, timeoutMs, _ -> failed.run());
+        connector.calls().balance(errand, currency, then);
+    }
+
+    public void close() {
         if (route != null) {
             route.client.close();
             route = null;

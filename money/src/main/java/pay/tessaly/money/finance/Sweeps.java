@@ -217,6 +217,25 @@ public final class Sweeps implements Encodable {
         return step;
     }
 
+    /** How many payouts the sweep's next step can start, up to {@code most}, before their sum would pass this amount. */
+    public int affordable(Sweep sweep, long amount, int most) {
+        int count = 0;
+        long spare = amount;
+        for (int row = sweep.progress.examined, left = MAX_STEP_ACCOUNTS;
+                count < most && left > 0 && row < sweep.progress.accounts;
+                row++) {
+            SellerAccounts next = accounts().get(row);
+            left -= next.costOfReading();
+            long due = holds.stop(next.seller()) || isBlocked(next.seller()) ? 0 : dueTo(next, sweep.terms);
+            if (due > 0 && due > spare) {
+                return count;
+            }
+            spare -= due;
+            count += Long.signum(due);
+        }
+        return most;
+    }
+
     /** 0 if a run with these terms passes over the accounts. */
     private long dueTo(SellerAccounts accounts, Terms terms) {
         BigInteger payable = accounts.totals().balance(Account.PAYABLE);

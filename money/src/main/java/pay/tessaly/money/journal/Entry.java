@@ -453,7 +453,10 @@ public final class Entry implements Encodable {
 
     /** The level that a shard needs to read it. */
     public FeatureLevel since() {
-        if (placedAtMs != 0 || kind.cause() == EntryKind.Cause.RESERVE || kind.cause() == EntryKind.Cause.DEBT || kind == EntryKind.GATEWAY_FEE_REVERSED) {
+        if (placedAtMs != 0
+                || kind.cause() == EntryKind.Cause.RESERVE
+                || kind.cause() == EntryKind.Cause.DEBT
+                || kind == EntryKind.GATEWAY_FEE_REVERSED) {
             return FeatureLevel.V0_7;
         }
         if (disputed != 0) {

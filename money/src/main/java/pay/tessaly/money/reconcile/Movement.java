@@ -125,8 +125,13 @@ public record Movement(String id, Type type, String currency, long amount, Strin
         /** What so much of it adds to the money that the gateway holds for the platform. */
         public long net(long amount) {
             return switch (this) {
-                case CAPTURE, PAYOUT_RETURN, CHARGEBACK_REVERSAL, FEE_REVERSAL, BANK_TRANSFER, REFUND_FAILURE, PAYOUT_FAILURE ->
-                    amount;
+                case CAPTURE,
+                        PAYOUT_RETURN,
+                        CHARGEBACK_REVERSAL,
+                        FEE_REVERSAL,
+                        BANK_TRANSFER,
+                        REFUND_FAILURE,
+                        PAYOUT_FAILURE -> amount;
                 case REFUND, PAYOUT, CHARGEBACK, FEE, CAPTURE_FAILURE -> -amount;
                 case UNKNOWN -> 0;
                 case UNKNOWN_IN -> Math.abs(amount);

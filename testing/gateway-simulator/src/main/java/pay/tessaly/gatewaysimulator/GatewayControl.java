@@ -64,9 +64,7 @@ public final class GatewayControl implements AutoCloseable {
 
     /** See {@link pay.tessaly.gatewaysimulator.rules.Provider#abandon}. */
     public boolean abandon(String reference) {
-        return read(
-                send("POST", "/sim/provider/abandon", Map.of("reference", reference)),
-                Boolean.class);
+        return read(send("POST", "/sim/provider/abandon", Map.of("reference", reference)), Boolean.class);
     }
 
     public GatewayStats stats() {

@@ -1,7 +1,5 @@
 package pay.tessaly.load;
 
-import pay.tessaly.load.history.Promise;
-import pay.tessaly.load.traffic.Operator;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -22,6 +20,7 @@ import pay.tessaly.load.audit.Outcomes;
 import pay.tessaly.load.exchange.Peers;
 import pay.tessaly.load.history.Findings;
 import pay.tessaly.load.history.History;
+import pay.tessaly.load.history.Promise;
 import pay.tessaly.load.history.RunClock;
 import pay.tessaly.load.plan.Part;
 import pay.tessaly.load.plan.Plan;
@@ -30,6 +29,7 @@ import pay.tessaly.load.report.Period;
 import pay.tessaly.load.report.Report;
 import pay.tessaly.load.report.Scoring;
 import pay.tessaly.load.traffic.Nodes;
+import pay.tessaly.load.traffic.Operator;
 import pay.tessaly.load.traffic.RemoteLedger;
 import pay.tessaly.load.traffic.Traffic;
 import pay.tessaly.load.workload.Realism;
@@ -158,9 +158,9 @@ public final class LoadRun {
 
         GatewayCounts before = gateways.counts();
         checkCluster(new Nodes(nodeUrls, adminKey), loops);
-var cluster = new RemoteLedger(new Nodes(nodeUrls, adminKey), RunClock.startingAt(0, 0), loops, START_PATIENCE);
-long paddedKeys = cluster.paddedKeys();
-boolean hasConnector = cluster.hasConnector();
+        var cluster = new RemoteLedger(new Nodes(nodeUrls, adminKey), RunClock.startingAt(0, 0), loops, START_PATIENCE);
+        long paddedKeys = cluster.paddedKeys();
+        boolean hasConnector = cluster.hasConnector();
         long runMs = options.startEpochMs().orElseGet(System::currentTimeMillis);
         Nodes nodes = nodesFor(runMs, loops);
         History history = new History(new Plan(workload, base, options.part(), workers, runMs));
@@ -175,7 +175,8 @@ boolean hasConnector = cluster.hasConnector();
         Peers.enrol(options.part(), gateways.mail(runMs));
         Traffic traffic = new Traffic(history, clock, nodes, gatewayUrls, loops, listener::progress);
         listener.started(clock.originNanos());
-        Traffic.Measured measured = hasConnector ? playWithOperator(traffic, loops, gateways, listener) : traffic.play();
+        Traffic.Measured measured =
+                hasConnector ? playWithOperator(traffic, loops, gateways, listener) : traffic.play();
 
         if (Math.abs(clock.stepUs()) > MAX_CLOCK_STEP_US) {
             throw new LoadFailure("this machine's clock stepped by " + RunClock.show(clock.stepUs())
@@ -190,9 +191,9 @@ boolean hasConnector = cluster.hasConnector();
         var ledger = new RemoteLedger(nodes, clock, loops, AUDIT_PATIENCE);
         if (hasConnector) {
             String fault = ledger.awaitReconciled();
-if (!fault.isEmpty()) {
-history.findings().broken(Promise.CLEARING, fault);
-}
+            if (!fault.isEmpty()) {
+                history.findings().broken(Promise.CLEARING, fault);
+            }
         }
         long auditStartUs = clock.nowUs();
         if (lastClock != null) {
@@ -203,7 +204,7 @@ history.findings().broken(Promise.CLEARING, fault);
         Outcomes outcomes = Audit.run(
                 history,
                 gateways.records(clock),
-ledger,
+                ledger,
                 Peers.enrolled(options.part(), gateways.mail(runMs)),
                 clock.skewUs(),
                 earlier);
@@ -213,8 +214,8 @@ ledger,
         return paddedKeys == 0 ? report : report.ofPaddedCluster(paddedKeys);
     }
 
-    private Traffic.Measured playWithOperator(Traffic traffic, EventLoopGroup loops, Gateways gateways, Listener listener)
-            throws InterruptedException {
+    private Traffic.Measured playWithOperator(
+            Traffic traffic, EventLoopGroup loops, Gateways gateways, Listener listener) throws InterruptedException {
         try (var operator = new Operator(new Nodes(nodeUrls, adminKey), loops.next(), gateways::abandon)) {
             Traffic.Measured measured = traffic.play();
             listener.progress("The operator failed " + operator.failed() + " calls that had stored an error");

@@ -41,7 +41,7 @@ final class ControlApi {
         this.worker = worker;
         this.gateway = worker.gateway();
         this.lateFacts = new LateFacts(worker, callbacks);
-this.backend = new Backend(worker, callbacks);
+        this.backend = new Backend(worker, callbacks);
     }
 
     Response answer(Request request) {
@@ -87,7 +87,8 @@ this.backend = new Backend(worker, callbacks);
             case "POST /sim/payout-returns" -> lateFacts.returnPayout(request);
             case "GET /sim/provider" -> json(provider().settings());
             case "PUT /sim/provider" -> json(provider().change(body(request, ObjectNode.class)));
-            case "POST /sim/provider/abandon" -> json(provider().abandon(backend, String.valueOf(body(request, Inquiry.class).reference)));
+            case "POST /sim/provider/abandon" ->
+                json(provider().abandon(backend, String.valueOf(body(request, Inquiry.class).reference)));
             default -> throw Refusal.notFound("there is no such call");
         };
     }

@@ -70,7 +70,14 @@ final class Dice {
                     case CAPTURE -> weather.declineCapture();
                     case REFUND -> weather.declineRefund();
                     case PAYOUT -> weather.declinePayout();
-                    case VOID, CHARGEBACK, PAYOUT_RETURN, CHARGEBACK_REVERSAL, FEE, FEE_REVERSAL, BANK_TRANSFER, RESERVE_HOLD -> 0;
+                    case VOID,
+                            CHARGEBACK,
+                            PAYOUT_RETURN,
+                            CHARGEBACK_REVERSAL,
+                            FEE,
+                            FEE_REVERSAL,
+                            BANK_TRANSFER,
+                            RESERVE_HOLD -> 0;
                 });
     }
 

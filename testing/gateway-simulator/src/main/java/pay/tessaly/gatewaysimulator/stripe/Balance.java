@@ -47,7 +47,8 @@ record Balance(Account account) {
             case FEE -> new Kind("stripe_fee", "fee", -1);
             case FEE_REVERSAL -> new Kind("stripe_fee", "fee", 1);
             case BANK_TRANSFER -> row.amount() < 0 ? new Kind("payout", "payout", 1) : new Kind("topup", "topup", 1);
-            case RESERVE_HOLD, AUTHORIZATION, VOID -> new Kind("connect_collection_transfer", "connect_collection_transfer", 1);
+            case RESERVE_HOLD, AUTHORIZATION, VOID ->
+                new Kind("connect_collection_transfer", "connect_collection_transfer", 1);
         };
     }
 
@@ -91,7 +92,17 @@ record Balance(Account account) {
         long reserved = kind.type.equals("charge") ? amount * terms.reserveBps() / 10_000 : 0;
         if (reserved > 0) {
             all.add(new Transaction(
-                    account.newId("txn_"), "reserve_hold", "risk_reserved_funds", "", -reserved, 0, currency, false, nowUs, nowUs, nowUs + pendingUs));
+                    account.newId("txn_"),
+                    "reserve_hold",
+                    "risk_reserved_funds",
+                    "",
+                    -reserved,
+                    0,
+                    currency,
+                    false,
+                    nowUs,
+                    nowUs,
+                    nowUs + pendingUs));
         }
         stored.totals.merge(currency, kind.sign * amount - fee - reserved, Long::sum);
     }

@@ -71,7 +71,7 @@ enum Endpoint {
             return null;
         }
         String name = path.group(2) == null ? "" : path.group(2);
-String id = name.equals("search") ? "" : name;
+        String id = name.equals("search") ? "" : name;
         String route = request.method()
                 + ' '
                 + path.group(1)

@@ -1,6 +1,5 @@
 package pay.tessaly.gatewaysimulator.stripe;
 
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.DataInput;
@@ -10,6 +9,7 @@ import java.security.GeneralSecurityException;
 import java.util.EnumMap;
 import java.util.HashSet;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import javax.crypto.Mac;

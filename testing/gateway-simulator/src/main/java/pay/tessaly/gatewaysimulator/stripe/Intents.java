@@ -66,7 +66,8 @@ record Intents(Account account) {
         intent.chargeMetadata = Map.copyOf(intent.metadata);
         boolean allowsChallenge = !form.flag("error_on_requires_action") && !form.flag("off_session");
         String page = intent.returnUrl.isEmpty() ? NO_PAGE : intent.returnUrl;
-        Backend.Asked hold = holdOf(intent, tokenOf(intent.paymentMethod, form.flag("off_session")), allowsChallenge ? page : "");
+        Backend.Asked hold =
+                holdOf(intent, tokenOf(intent.paymentMethod, form.flag("off_session")), allowsChallenge ? page : "");
         intent.authorization = account.note(backend().make(intent.id, hold, false, intent.workedUs));
         if (account.status(intent) == Status.REQUIRES_PAYMENT_METHOD) {
             var views = new Views(account);

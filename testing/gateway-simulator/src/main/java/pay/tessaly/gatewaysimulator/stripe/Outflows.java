@@ -28,7 +28,7 @@ record Outflows(Account account) {
         }
         long left = intent.received - account.refunded(intent);
         long amount = refundAmount(intent, form);
-Units.requireChargeable(amount, intent.currency);
+        Units.requireChargeable(amount, intent.currency);
         Map<String, String> metadata = form.metadata();
         Backend backend = account.backend();
         Backend.Asked asked = refundIn(form);
@@ -36,7 +36,8 @@ Units.requireChargeable(amount, intent.currency);
         if (intent.disputed > 0) {
             throw account.refuse(id, asked, ApiError.invalid("charge_disputed", "The charge is disputed."));
         } else if (left == 0) {
-            throw account.refuse(id, asked, ApiError.invalid("charge_already_refunded", "The charge is refunded already."));
+            throw account.refuse(
+                    id, asked, ApiError.invalid("charge_already_refunded", "The charge is refunded already."));
         } else if (amount > left) {
             throw account.refuse(
                     id,
@@ -66,7 +67,8 @@ Units.requireChargeable(amount, intent.currency);
             throw account.refuse(
                     id, asked, ApiError.missing(400, "destination", destination).with("param", "destination"));
         } else if (account.stored().terms.checksBalance() && new Balance(account).available(currency) < amount) {
-            throw account.refuse(id, asked, ApiError.invalid("balance_insufficient", "The available balance is too low."));
+            throw account.refuse(
+                    id, asked, ApiError.invalid("balance_insufficient", "The available balance is too low."));
         }
         int operation = account.note(backend.make(id, asked, false, 0));
         if (backend.state(operation).status() == OperationStatus.DECLINED) {

@@ -1,17 +1,17 @@
 package pay.tessaly.gatewaysimulator.stripe;
 
-import tools.jackson.databind.JsonNode;
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import pay.tessaly.gatewaysimulator.model.ControlJson;
 import pay.tessaly.gatewaysimulator.stripe.Stored.Intent;
 import pay.tessaly.gatewaysimulator.stripe.Stored.Refund;
 import pay.tessaly.gatewaysimulator.stripe.Stored.Transaction;
 import pay.tessaly.gatewaysimulator.stripe.Stored.Transfer;
+import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ArrayNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -36,7 +36,8 @@ record Reads(Account account, String url, Form form) {
         if (!query.matches()) {
             throw ApiError.invalid("", "The query can't be parsed.").with("param", "query");
         }
-        long beforeUs = Math.min(Long.parseLong(query.group(2)) * 1_000_000, account.backend().nowUs() - INDEX_LAG_US);
+        long beforeUs = Math.min(
+                Long.parseLong(query.group(2)) * 1_000_000, account.backend().nowUs() - INDEX_LAG_US);
         String after = form.text("page");
         Stream<Intent> older = List.copyOf(account.stored().intents.values()).reversed().stream();
         Stream<Intent> found = after(after, older, intent -> intent.id)
@@ -45,7 +46,10 @@ record Reads(Account account, String url, Form form) {
         ObjectNode json = page(found, intent -> intent.id, views()::intent).put("object", "search_result");
         JsonNode data = json.path("data");
         return json.put(
-                "next_page", json.path("has_more").asBoolean() ? data.path(data.size() - 1).path("id").asString() : null);
+                "next_page",
+                json.path("has_more").asBoolean()
+                        ? data.path(data.size() - 1).path("id").asString()
+                        : null);
     }
 
     ObjectNode charges() {
@@ -56,7 +60,8 @@ record Reads(Account account, String url, Form form) {
             ids = inGroup("pi_", () -> List.copyOf(account.stored().intents.keySet()));
         }
         if (!form.text("transfer_group").isEmpty() && ids.size() > GROUP_MAX) {
-            throw ApiError.invalid("", "The transfer group has too many charges.").with("param", "transfer_group");
+            throw ApiError.invalid("", "The transfer group has too many charges.")
+                    .with("param", "transfer_group");
         }
         Stream<Intent> charged = ids.reversed().stream()
                 .map(id -> account.intent(id, 400))
@@ -129,7 +134,8 @@ record Reads(Account account, String url, Form form) {
 
     private <T> ObjectNode page(Stream<T> all, Function<T, String> id, Function<T, ObjectNode> view) {
         int limit = (int) form.number("limit", 10, 1, 100);
-        List<T> found = after(form.text("starting_after"), all, id).limit(limit + 1L).toList();
+        List<T> found =
+                after(form.text("starting_after"), all, id).limit(limit + 1L).toList();
         ObjectNode json = ControlJson.MAPPER
                 .createObjectNode()
                 .put("object", "list")
@@ -141,7 +147,9 @@ record Reads(Account account, String url, Form form) {
     }
 
     private static <T> Stream<T> after(String cursor, Stream<T> all, Function<T, String> id) {
-        return cursor.isEmpty() ? all : all.dropWhile(each -> !id.apply(each).equals(cursor)).skip(1);
+        return cursor.isEmpty()
+                ? all
+                : all.dropWhile(each -> !id.apply(each).equals(cursor)).skip(1);
     }
 
     private Views views() {

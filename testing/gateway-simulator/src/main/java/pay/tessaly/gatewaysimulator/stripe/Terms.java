@@ -30,8 +30,8 @@ record Terms(
         long lateRowMs,
         long holdMs,
         double lockTimeouts,
-int reserveBps,
-List<String> forbidden) {
+        int reserveBps,
+        List<String> forbidden) {
     /** A live account's limits and list prices. Its money is available at once, so that a demonstration can pay a seller. */
     static final Terms STANDARD =
             new Terms(100, 25, FakeStripe.CURRENCIES, 290, 30, 1500, 0, true, 0, 0, 604_800_000, 0, 0, List.of());

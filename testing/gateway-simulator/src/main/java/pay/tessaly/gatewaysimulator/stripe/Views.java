@@ -1,9 +1,9 @@
 package pay.tessaly.gatewaysimulator.stripe;
 
 import java.util.LinkedHashSet;
-import java.util.Set;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.gatewaysimulator.model.ControlJson;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
@@ -175,7 +175,8 @@ record Views(Account account) {
                 ControlJson.MAPPER.createObjectNode().put("object", "balance").put("livemode", false);
         ArrayNode available = json.putArray("available");
         ArrayNode pending = json.putArray("pending");
-        Set<String> listed = new LinkedHashSet<>(account.stored().terms.currencies().subList(0, 1));
+        Set<String> listed =
+                new LinkedHashSet<>(account.stored().terms.currencies().subList(0, 1));
         listed.addAll(account.stored().totals.keySet());
         for (String currency : listed) {
             available.addObject().put("amount", balance.available(currency)).put("currency", currency);

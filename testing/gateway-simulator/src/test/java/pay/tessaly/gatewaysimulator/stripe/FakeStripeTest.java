@@ -1,7 +1,5 @@
 package pay.tessaly.gatewaysimulator.stripe;
 
-import pay.tessaly.gatewaysimulator.model.OperationStatus;
-import com.stripe.param.PaymentIntentSearchParams;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -27,6 +25,7 @@ import com.stripe.param.ChargeListParams;
 import com.stripe.param.PaymentIntentCaptureParams;
 import com.stripe.param.PaymentIntentConfirmParams;
 import com.stripe.param.PaymentIntentCreateParams;
+import com.stripe.param.PaymentIntentSearchParams;
 import com.stripe.param.RefundCreateParams;
 import com.stripe.param.RefundListParams;
 import com.stripe.param.TransferCreateParams;
@@ -58,6 +57,7 @@ import pay.tessaly.gatewaysimulator.GatewayControl;
 import pay.tessaly.gatewaysimulator.GatewayServer;
 import pay.tessaly.gatewaysimulator.model.ControlJson;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Schedule;
 import pay.tessaly.gatewaysimulator.model.Weather;
@@ -182,8 +182,12 @@ class FakeStripeTest {
 
     @Test
     void aSecondConfirmationEndsTheFirstPageOfItsChallenge() throws Exception {
-        var back = PaymentIntentConfirmParams.builder().setReturnUrl("https://shop.invalid/back").build();
-        String id = stripe.paymentIntents().create(intent("pm_card_authenticationRequired", 900).build()).getId();
+        var back = PaymentIntentConfirmParams.builder()
+                .setReturnUrl("https://shop.invalid/back")
+                .build();
+        String id = stripe.paymentIntents()
+                .create(intent("pm_card_authenticationRequired", 900).build())
+                .getId();
         PaymentIntent first = stripe.paymentIntents().confirm(id, back);
         PaymentIntent second = stripe.paymentIntents().confirm(id, back);
         assertThat(List.of(pass(first), pass(second))).containsExactly(409, 303);
@@ -197,28 +201,43 @@ class FakeStripeTest {
                 .setCustomer(stripe.customers().create().getId())
                 .setConfirm(true);
         assertThat(stripe.paymentIntents().create(saved.build()).getStatus()).isEqualTo("requires_action");
-        assertThat(stripe.paymentIntents().create(saved.setOffSession(true).build()).getStatus())
+        assertThat(stripe.paymentIntents()
+                        .create(saved.setOffSession(true).build())
+                        .getStatus())
                 .isEqualTo("requires_capture");
     }
 
     @Test
     void amountsThatNoCardTakesAreRefusedAndOnlyACallThatBeganIsStored() throws Exception {
-        String id = stripe.paymentIntents().create(intent("pm_card_visa", 900).setConfirm(true).build()).getId();
+        String id = stripe.paymentIntents()
+                .create(intent("pm_card_visa", 900).setConfirm(true).build())
+                .getId();
         var tiny = PaymentIntentCaptureParams.builder().setAmountToCapture(49L).build();
-        assertThat(refusal(() -> stripe.paymentIntents().capture(id, tiny)).getCode()).isEqualTo("amount_too_small");
-        assertThat(refusal(() -> stripe.paymentIntents().create(intent("pm_card_visa", 5124).setCurrency("kwd").build()))
+        assertThat(refusal(() -> stripe.paymentIntents().capture(id, tiny)).getCode())
+                .isEqualTo("amount_too_small");
+        assertThat(refusal(() -> stripe.paymentIntents()
+                                .create(intent("pm_card_visa", 5124)
+                                        .setCurrency("kwd")
+                                        .build()))
                         .getStatusCode())
                 .isEqualTo(400);
-        assertThat(refusal(() -> stripe.paymentIntents().create(intent("pm_card_visa", 0).build(), key("k"))).getCode())
+        assertThat(refusal(() -> stripe.paymentIntents()
+                                .create(intent("pm_card_visa", 0).build(), key("k")))
+                        .getCode())
                 .isEqualTo("parameter_invalid_integer");
-        assertThat(stripe.paymentIntents().create(intent("pm_card_visa", 900).build(), key("k")).getAmount())
+        assertThat(stripe.paymentIntents()
+                        .create(intent("pm_card_visa", 900).build(), key("k"))
+                        .getAmount())
                 .isEqualTo(900);
     }
 
     @Test
     void theSearchForHoldsIsBehind() throws Exception {
-        stripe.paymentIntents().create(intent("pm_card_visa", 900).setConfirm(true).build());
-        var held = PaymentIntentSearchParams.builder().setQuery("status:'requires_capture' AND created<99999999999").build();
+        stripe.paymentIntents()
+                .create(intent("pm_card_visa", 900).setConfirm(true).build());
+        var held = PaymentIntentSearchParams.builder()
+                .setQuery("status:'requires_capture' AND created<99999999999")
+                .build();
         assertThat(stripe.paymentIntents().search(held).getData()).isEmpty();
     }
 
@@ -228,7 +247,10 @@ class FakeStripeTest {
         try (var control = new GatewayControl(URI.create(base), KEY)) {
             for (String fault : List.of("error_500_before", "error_500_after")) {
                 control("PUT", "/sim/weather", "{'%s': 1}".formatted(fault));
-                var asked = RefundCreateParams.builder().setCharge(charge).setAmount(100L).putMetadata("tpay_reference", fault);
+                var asked = RefundCreateParams.builder()
+                        .setCharge(charge)
+                        .setAmount(100L)
+                        .putMetadata("tpay_reference", fault);
                 refusal(() -> stripe.refunds().create(asked.build()));
             }
             assertThat(List.of("error_500_before", "error_500_before", "error_500_after", "never_sent"))

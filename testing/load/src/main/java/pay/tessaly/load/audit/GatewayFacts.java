@@ -58,7 +58,9 @@ final class GatewayFacts {
     }
 
     int partOf(GatewayOperation operation) {
-        return GatewayFees.isFee(operation) ? plan.part().ownerOf(operation.id().hashCode()) : plan.ids().partOf(operation.checkout(), operation.transfer());
+        return GatewayFees.isFee(operation)
+                ? plan.part().ownerOf(operation.id().hashCode())
+                : plan.ids().partOf(operation.checkout(), operation.transfer());
     }
 
     synchronized void add(GatewayOperation operation) {
@@ -115,7 +117,14 @@ final class GatewayFacts {
                 voidedUs[checkout] = Math.min(voidedUs[checkout], operation.decidedUs());
                 yield true;
             }
-            case PAYOUT, CHARGEBACK, PAYOUT_RETURN, CHARGEBACK_REVERSAL, FEE, FEE_REVERSAL, BANK_TRANSFER, RESERVE_HOLD -> false;
+            case PAYOUT,
+                    CHARGEBACK,
+                    PAYOUT_RETURN,
+                    CHARGEBACK_REVERSAL,
+                    FEE,
+                    FEE_REVERSAL,
+                    BANK_TRANSFER,
+                    RESERVE_HOLD -> false;
         };
         if (!fits) {
             history.checkouts().broken(Promise.ONCE, checkout, "didn't ask for " + operation);

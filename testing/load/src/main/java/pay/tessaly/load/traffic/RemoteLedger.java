@@ -1,6 +1,5 @@
 package pay.tessaly.load.traffic;
 
-import tools.jackson.databind.JsonNode;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
@@ -27,6 +26,7 @@ import pay.tessaly.load.history.Ledger;
 import pay.tessaly.load.history.RunClock;
 import pay.tessaly.load.history.Sink;
 import pay.tessaly.load.history.Totals;
+import tools.jackson.databind.JsonNode;
 
 /** Reads the books through the public API, trying other nodes for a while when one fails. */
 public final class RemoteLedger implements Ledger {

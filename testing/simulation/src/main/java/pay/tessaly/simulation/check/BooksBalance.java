@@ -68,7 +68,8 @@ public final class BooksBalance {
                 case REFUND, PAYOUT -> List.of(operation.amount());
                 case AUTHORIZATION, VOID -> List.of();
                 // When these reach the ledger is a matter for the scenario that causes them.
-                case CHARGEBACK, PAYOUT_RETURN, CHARGEBACK_REVERSAL, FEE, FEE_REVERSAL, BANK_TRANSFER, RESERVE_HOLD -> found;
+                case CHARGEBACK, PAYOUT_RETURN, CHARGEBACK_REVERSAL, FEE, FEE_REVERSAL, BANK_TRANSFER, RESERVE_HOLD ->
+                    found;
             };
             Violation.unless(
                     found.equals(operation.status() == OperationStatus.SUCCEEDED ? expected : List.of()),

@@ -61,7 +61,8 @@ public final class StripeMarket implements Scenario {
                                 .formatted(
                                         time.any(List.of(0.0, 0.2)),
                                         time.between(1, LATEST_ROW_MS),
-                                        time.any(List.of(0.0, 0.1)), time.any(List.of(0, 500))));
+                                        time.any(List.of(0.0, 0.1)),
+                                        time.any(List.of(0, 500))));
         world.gateway()
                 .control(
                         "PUT",

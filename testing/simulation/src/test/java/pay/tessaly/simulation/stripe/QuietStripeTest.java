@@ -1,21 +1,24 @@
 package pay.tessaly.simulation.stripe;
 
-import tools.jackson.databind.JsonNode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.backup.CutOrder;
 import pay.tessaly.engine.connector.LogShard;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.World;
+import tools.jackson.databind.JsonNode;
 
 /** What takes a cluster at Stripe a long time, or needs no faults of its nodes. */
 class QuietStripeTest {
@@ -145,6 +148,38 @@ class QuietStripeTest {
         world.found();
         assertThat(put(world, "/v1/checkouts/c?wait=9", ORDER.formatted("USD")).text("status"))
                 .isEqualTo("completed");
+    }
+
+    @Test
+    void aRunPaysWhatIsAvailableAndWaitsForWhatIsPending() {
+        var world = new World(
+                time, Shape.small(time).withNodes(3, 0).withReplicas(3, 3).withShards(1, 2));
+        world.gateway().playStripe();
+        world.found();
+        for (int seller = 0; seller < 12; seller++) {
+            world.gateway().setTerms("{\"pending_ms\": %d}".formatted(seller < 5 ? 0 : 20 * MINUTE_MS));
+            put(world, "/v1/sellers/m" + seller + "/destination", "{'account': 'acct_m'}");
+            put(
+                    world,
+                    "/v1/checkouts/c" + seller + "?wait=9",
+                    ORDER.formatted("USD").replace("s1", "m" + seller));
+        }
+        long before = reads(world);
+        put(world, "/v1/payout-runs/r", "{'currency': 'USD'}");
+        time.passMs(10 * MINUTE_MS);
+        // Five sales have left 844 each, and each seller is owed 700.
+        assertThat(payouts(world)).containsExactlyElementsOf(Collections.nCopies(6, OperationStatus.SUCCEEDED));
+        assertThat(reads(world) - before).isLessThan(150);
+
+        time.passMs(21 * MINUTE_MS);
+        assertThat(payouts(world)).containsExactlyElementsOf(Collections.nCopies(12, OperationStatus.SUCCEEDED));
+        assertThat(world.client().get("/v1/payout-runs/r").has("finished_at")).isTrue();
+    }
+
+    private static Stream<OperationStatus> payouts(World world) {
+        return world.gateway().operations().stream()
+                .filter(each -> each.type() == OperationType.PAYOUT)
+                .map(OperationRecord::status);
     }
 
     @Test
