@@ -13,7 +13,7 @@ import pay.tessaly.cluster.host.Disk;
  */
 public final class IndexPadding {
     private static final String FILE = "padding";
-    private static final int ENTRIES_PER_SYNC = 1 << 22;
+    private static final int ENTRIES_PER_SYNC = 1 << 18;
     private static final int BITS_BEYOND_A_DOUBLE = 16;
     private static final KeyHash HASHING = new KeyHash(0, Storage.KEY_HASH_BITS);
 
