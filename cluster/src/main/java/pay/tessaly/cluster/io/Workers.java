@@ -9,6 +9,9 @@ import java.util.concurrent.TimeUnit;
 /** Executors for work that blocks. Each runs one task at a time, on a thread that ends when it has long been idle. */
 public final class Workers {
     private static final long IDLE_S = 60;
+    private static final long STARTED_NS = System.nanoTime();
+    private static final long STARTING_NS = TimeUnit.SECONDS.toNanos(10);
+    private static final ThreadLocal<Boolean> YIELDS = ThreadLocal.withInitial(() -> false);
 
     private Workers() {}
 
@@ -17,9 +20,19 @@ public final class Workers {
         return serial(name, Scheduling::wakePromptly);
     }
 
-    /** For checkpoints, indexing and copies, which should use the time that the reactors leave. */
+    /**
+     * For checkpoints, indexing and copies, which should use the time that the reactors leave. A node that has just started leaves
+     * none, and its clients wait for such work: its images, and the gateway's feed. So it yields only after that.
+     */
     public static Executor yielding(String name) {
-        return serial(name, Scheduling::lowerPriority);
+        Executor serial = serial(name, () -> {});
+        return task -> serial.execute(() -> {
+            if (!YIELDS.get() && System.nanoTime() - STARTED_NS > STARTING_NS) {
+                YIELDS.set(true);
+                Scheduling.lowerPriority();
+            }
+            task.run();
+        });
     }
 
     private static Executor serial(String name, Runnable atStart) {

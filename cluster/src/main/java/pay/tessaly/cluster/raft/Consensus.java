@@ -131,6 +131,16 @@ public final class Consensus {
         elections.onCandidacy(voting::askForVotes, startNextTerm);
     }
 
+    /**
+     * Before the start, where most replicas have just started too. It then stands and votes at once, and doesn't first listen for a
+     * leader. Its votes still tell of the lease that it may have renewed before, so this needs {@link Owner#electsEarly}.
+     */
+    public void expectNoLeader() {
+        watch.expectNoLeader();
+        elections.expectNoLeader();
+        voting.expectNoLeader();
+    }
+
     public void start() {
         member.start();
     }

@@ -50,6 +50,10 @@ final class ElectionTimer {
         leaderSeenMs = loop.nowMs() + Consensus.LEASE_MS;
     }
 
+    void expectNoLeader() {
+        leaderSeenMs = loop.nowMs();
+    }
+
     void onRoleChange(int leader) {
         if (log.term() > term) {
             term = log.term();

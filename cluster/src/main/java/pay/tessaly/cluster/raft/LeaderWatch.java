@@ -74,6 +74,11 @@ final class LeaderWatch {
         }
     }
 
+    void expectNoLeader() {
+        gaveUp = true;
+        gaveUpMs = loop.nowMs();
+    }
+
     /** Its own time as leader is no gap. */
     void onElected() {
         expectsMore = false;

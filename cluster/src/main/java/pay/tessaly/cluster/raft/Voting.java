@@ -28,6 +28,7 @@ final class Voting {
     private int heir;
 
     private int heirsTerm;
+    private boolean electsAtOnce;
 
     Voting(
             RaftMember member,
@@ -45,6 +46,10 @@ final class Voting {
         this.watch = watch;
         this.leases = leases;
         startedMs = loop.nowMs();
+    }
+
+    void expectNoLeader() {
+        electsAtOnce = true;
     }
 
     void receive(int from, RaftMessage message) {
@@ -96,8 +101,7 @@ final class Voting {
 
     /** A replica that has just started may have renewed a lease right before, so it lets that run out first. */
     private void handleIfMayElect(RaftMessage message, LogPosition candidate) {
-
-        if (loop.nowMs() - startedMs > HEARTBEAT_TIMEOUT_MS && owner.isTrusted(candidate)) {
+        if ((electsAtOnce || loop.nowMs() - startedMs > HEARTBEAT_TIMEOUT_MS) && owner.isTrusted(candidate)) {
             member.handle(message);
         }
     }

@@ -120,6 +120,10 @@ final class ContinuityWatch implements Continuity {
         }
     }
 
+    boolean hasStarted() {
+        return hasStarted;
+    }
+
     /** A peer that is given up may have made commits that only old disks had too. */
     void onForcedStart() {
         assuredPeers.clear();

@@ -2,6 +2,8 @@ package pay.tessaly.cluster.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -35,6 +37,7 @@ final class Replica {
 
     private final Reactor reactor;
     private final Replicas.Shared shared;
+    private final Replays replays;
     private final int id;
     private final Consumer<CorruptException> onCorrupt;
     /** Of the state machine and the history, which a follower lends to a background thread. */
@@ -48,6 +51,8 @@ final class Replica {
     private final Heir heir;
     private final Rivalry rivalry;
     private final Evictor evictor;
+
+    private final Queue<byte[]> unreplayed = new ArrayDeque<>();
 
     /** Null while it is being loaded. */
     private @Nullable LazyApplier stateMachine;
@@ -63,9 +68,10 @@ final class Replica {
     private boolean copied;
     private boolean closed;
 
-    Replica(Reactor reactor, Replicas.Shared shared, int id, Consumer<CorruptException> onCorrupt) {
+    Replica(Reactor reactor, Replicas.Shared shared, Replays replays, int id, Consumer<CorruptException> onCorrupt) {
         this.reactor = reactor;
         this.shared = shared;
+        this.replays = replays;
         this.id = id;
         this.onCorrupt = onCorrupt;
         custody = new Custody(reactor.loop(), reactor.background());
@@ -97,11 +103,26 @@ final class Replica {
             var loaded = new LazyApplier(
                     site, image, id != Shard.DIRECTORY_ID, store.log().segmentBytes());
             while (store.log().nextWasCommitted()) {
-                Batch.apply(store.log().applyNext().batch(), loaded.current(), null);
+                unreplayed.add(store.log().applyNext().batch());
             }
-            stateMachine = loaded;
-            place();
+            replays.start(shard(), () -> {
+                guarded(() -> replaySlice(loaded));
+                return !unreplayed.isEmpty();
+            });
         });
+    }
+
+    /** Until the last, nothing but this can reach the machine, which is behind what the log calls applied. */
+    private void replaySlice(LazyApplier loaded) {
+        if (closed) {
+            return;
+        }
+        for (int left = Replays.sliceBytes(store.log().segmentBytes()); left > 0 && !unreplayed.isEmpty(); ) {
+            left -= unreplayed.element().length;
+            Batch.apply(unreplayed.remove(), loaded.current(), null);
+        }
+        stateMachine = unreplayed.isEmpty() ? loaded : null;
+        place();
     }
 
     /** On the word of a peer that has applied this entry. It needs the records, and the group may have no leader until then. */
@@ -134,7 +155,9 @@ final class Replica {
             voter = null;
             heir.stop();
         }
-        if (stateMachine != null && replicaId != Shard.NO_REPLICA_ID) {
+        // The restart rule needs only the log, so it runs beside the replay. An heir may need a copy first.
+        boolean mayAskEarly = !unreplayed.isEmpty() && shard.switchedMove() == null;
+        if ((stateMachine != null || mayAskEarly) && replicaId != Shard.NO_REPLICA_ID) {
             if (voter == null) {
                 takeAssignment(shard, replicaId);
             }
@@ -390,6 +413,7 @@ final class Replica {
             voter.pause();
         }
         stateMachine = null;
+        unreplayed.clear();
         publish();
         closed = true;
         store.close();

@@ -56,12 +56,14 @@ public final class Replicas {
 
     private final Reactor reactor;
     private final Shared shared;
+    private final Replays replays;
     private final Map<Integer, Replica> byShard = new ConcurrentHashMap<>();
     private final Set<Integer> reopening = new HashSet<>();
 
     public Replicas(Reactor reactor, Shared shared) {
         this.reactor = reactor;
         this.shared = shared;
+        replays = new Replays(reactor.loop());
         reactor.bulkhead().onStrayFailure(() -> byShard.values().forEach(Replica::stepDown));
     }
 
@@ -94,7 +96,7 @@ public final class Replicas {
     }
 
     private void open(int shard, @Nullable CorruptException damage) {
-        Replica replica = new Replica(reactor, shared, shard, found -> reopen(shard, found));
+        Replica replica = new Replica(reactor, shared, replays, shard, found -> reopen(shard, found));
         byShard.put(shard, replica);
         replica.load(damage);
     }

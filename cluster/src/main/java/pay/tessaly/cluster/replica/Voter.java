@@ -131,8 +131,8 @@ final class Voter implements Consensus.Owner {
         return replicaIdNow == replicaId && shard.assignments().get(replicaId).epoch() == epoch;
     }
 
-    /** Goes on with this state machine, and with the epochs of the current placement. */
-    void resume(LazyApplier current) {
+    /** Goes on with this state machine, and with the epochs of the current placement. With none, it only passes the restart rule. */
+    void resume(@Nullable LazyApplier current) {
         stateMachine = current;
         for (int each = 0; each < shard().replicas(); each++) {
             peers.learnEpoch(each, shard().assignments().get(each).epoch());
@@ -152,16 +152,26 @@ final class Voter implements Consensus.Owner {
     }
 
     private void startIfAllowed() {
-        if (consensus == null && stateMachine != null && guard.mayStart() && !peers.isReplaced() && claim.holds()) {
+        if (consensus != null || !guard.mayStart() || peers.isReplaced() || !claim.holds()) {
+            return;
+        }
+        continuity.start(admission.isKnownWhole(), guard);
+        if (stateMachine != null) {
             consensus = new Consensus(replicaId, shard().replicas(), reactor.loop(), log, this);
-            continuity.start(admission.isKnownWhole(), guard);
             if (hasTakenPart) {
                 // The directory's report would go on naming a leader that has just died.
                 reactor.view().witness(shardId, Shard.NO_REPLICA_ID);
+            } else if (!continuity.isAssured() && electsEarly()) {
+                consensus.expectNoLeader();
             }
             hasTakenPart = true;
             consensus.start();
         }
+    }
+
+    /** A replica that told of its doubt only after its replay would put a shard that has compared meanwhile into doubt again. */
+    private boolean keepsContinuity() {
+        return consensus != null || (continuity.hasStarted() && !hasTakenPart);
     }
 
     private void onMoved(int movedReplicaId) {
@@ -175,7 +185,7 @@ final class Voter implements Consensus.Owner {
         if (abandonment.obey(shard(), !hasLeader(), guard) && !admission.isKnownWhole()) {
             continuity.onForcedStart();
         }
-        if (consensus != null) {
+        if (keepsContinuity()) {
             continuity.tick(hasLeader(), isLeader());
         }
         if (!claim.isRequired() && !(guard.hasReachedFloor() && continuity.isAssured())) {
@@ -323,8 +333,8 @@ final class Voter implements Consensus.Owner {
                 continuity.onRollCall(from, roll.saysItTakesPart(from));
             }
             case CONTINUITY -> {
-                if (consensus != null) {
-                    continuity.receive(from, consensus.leader() == from, message);
+                if (keepsContinuity()) {
+                    continuity.receive(from, consensus != null && consensus.leader() == from, message);
                 }
             }
         }

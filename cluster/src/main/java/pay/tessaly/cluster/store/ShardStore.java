@@ -33,6 +33,15 @@ public final class ShardStore {
     private static final int CHECKPOINT_SEGMENTS = 7;
 
     /**
+     * Below a node's capacity, that much log is a minute's sale, and a restart would take many seconds to replay it. So a checkpoint is
+     * also due after 10 to 20 s, which is as often as a full node takes them, if the log since is long and outweighs the image.
+     */
+    private static final long MS_PER_SEGMENT_ALLOWED = 1430;
+
+    private static final int LEAST_SEGMENTS = 2;
+    private static final int LOG_BYTES_PER_IMAGE_BYTE = 16;
+
+    /**
      * A history's keys stay in memory until its next checkpoint. A short command can add many, as when funds fall due, so
      * the node's keys bring a checkpoint on as if each took this much log. A checkout takes more log than its keys count for.
      */
@@ -63,6 +72,7 @@ public final class ShardStore {
     private volatile @Nullable HistoryFile stored;
     private @Nullable History history;
     private long walPosition;
+    private long savedMs;
     private long checkpointedEnd;
     private long keysAtCheckpoint;
     private double segmentsAllowed;
@@ -298,7 +308,10 @@ public final class ShardStore {
     private boolean isCheckpointDue() {
         double keySegments =
                 (double) (storage.keys().get() - keysAtCheckpoint) * LOG_BYTES_PER_KEY / wal.segmentBytes();
-        return !saving && Math.max(wal.segmentsSince(walPosition), keySegments) >= segmentsAllowed;
+        double segments = wal.segmentsSince(walPosition);
+        boolean isOld = loop.nowMs() - savedMs >= segmentsAllowed * MS_PER_SEGMENT_ALLOWED
+                && segments >= Math.max(LEAST_SEGMENTS, (double) LOG_BYTES_PER_IMAGE_BYTE * imageBytes / wal.segmentBytes());
+        return !saving && (isOld || Math.max(segments, keySegments) >= segmentsAllowed);
     }
 
     /** The log is noted now, and a follower's image comes when it has applied that far. */
@@ -320,6 +333,7 @@ public final class ShardStore {
 
     private void save(CheckpointFile.Draft draft, long historyEnd, byte[] image, Runnable indexing, Runnable then) {
         saving = true;
+        imageBytes = image.length;
         long position = draft.walPosition();
         Owner owner = storage.owner();
         jobs.run(
@@ -340,6 +354,7 @@ public final class ShardStore {
     private void saved(long position, long historyEnd) {
         saving = false;
         mayMerge = true;
+        savedMs = loop.nowMs();
         walPosition = position;
         checkpointedEnd = historyEnd;
         keysAtCheckpoint = storage.keys().get();
