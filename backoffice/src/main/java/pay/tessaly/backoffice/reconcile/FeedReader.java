@@ -156,12 +156,12 @@ final class FeedReader {
     }
 
     /**
-     * After a restart, requests wait for the feed's end, and each round trip counts. So a long feed is read several pages ahead from the start,
-     * and beside its first row, which says whether it is still the one that was saved.
+     * After a restart, requests wait for the feed's end, and each round trip counts. So the feed is read beside its first row, which says
+     * whether it is still the one that was saved, and a long one several pages ahead.
      */
     void hurry(long afterSeq) {
-        if (feed == null && !witnessFeed.isEmpty() && problem.isEmpty() && afterSeq >= PAGE_ROWS) {
-            pagesAhead = HURRIED_PAGES_AHEAD;
+        if (feed == null && !witnessFeed.isEmpty() && problem.isEmpty()) {
+            pagesAhead = afterSeq >= PAGE_ROWS ? HURRIED_PAGES_AHEAD : 1;
             readAhead(afterSeq, reactor.loop().nowMs());
         }
     }

@@ -5,6 +5,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.SortedSet;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -34,7 +35,9 @@ final class FeedRead<T> {
         /** @param isFurther whether the read has had an answer already, which is lost if this one fails */
         void fetch(long afterSeq, int limit, boolean isFurther, Consumer<Answer> then, Consumer<String> failed);
 
-        /** Notes that a page had this many rows, and returns whether one has had more. */
+        void noteServed(int rows);
+
+        /** Whether a page has had more rows. */
         boolean hasServedMoreThan(int rows);
     }
 
@@ -113,7 +116,11 @@ final class FeedRead<T> {
     private void takePage(Answer answer, int wanted) {
         FeedPage page = answer.page;
         int count = Math.min(page.records().size(), wanted);
-        boolean isEnd = page.isWhole() && (source.hasServedMoreThan(count) || count == 0) && count < wanted;
+        if (page.isWhole()) {
+            source.noteServed(count);
+        }
+        // This is asked only once the page is vouched for, since a longer one that is read beside it may have come by then.
+        BooleanSupplier isEnd = () -> page.isWhole() && (source.hasServedMoreThan(count) || count == 0) && count < wanted;
         pageRows = page.isWhole() ? 2L * wanted : 1;
         long firstSeq = nextSeq();
         Iterator<Integer> doubted = answer.contestedSeqs.headSet(firstSeq + count).stream()
@@ -125,14 +132,14 @@ final class FeedRead<T> {
     }
 
     /** The page ends before the first doubted record that the gateway doesn't give alone too. */
-    private void settleDoubts(List<Cells> records, Iterator<Integer> doubted, boolean isEnd) {
+    private void settleDoubts(List<Cells> records, Iterator<Integer> doubted, BooleanSupplier isEnd) {
         if (!doubted.hasNext()) {
             takeVouched(records, 1, isEnd);
             return;
         }
         int index = doubted.next();
         if (hasAskedEnough()) {
-            takeVouched(records.subList(0, index + 1), 1, false);
+            takeVouched(records.subList(0, index + 1), 1, () -> false);
             return;
         }
         readAlone(nextSeq() + index, row -> {
@@ -140,13 +147,13 @@ final class FeedRead<T> {
                 settleDoubts(records, doubted, isEnd);
             } else {
                 pageRows = 1;
-                takeVouched(records.subList(0, index), 1, false);
+                takeVouched(records.subList(0, index), 1, () -> false);
             }
         });
     }
 
     /** Takes the records up to the last that the gateway gives alone too. After each that it doesn't, it steps back twice as far. */
-    private void takeVouched(List<Cells> records, int step, boolean isEnd) {
+    private void takeVouched(List<Cells> records, int step, BooleanSupplier isEnd) {
         if (records.isEmpty()) {
             goOn(isEnd);
             return;
@@ -157,7 +164,7 @@ final class FeedRead<T> {
                 goOn(isEnd);
             } else {
                 pageRows = 1;
-                takeVouched(records.subList(0, Math.max(0, records.size() - step)), 2 * step, false);
+                takeVouched(records.subList(0, Math.max(0, records.size() - step)), 2 * step, () -> false);
             }
         });
     }
@@ -167,8 +174,8 @@ final class FeedRead<T> {
         sureCount += records.size();
     }
 
-    private void goOn(boolean isEnd) {
-        if (isEnd) {
+    private void goOn(BooleanSupplier isEnd) {
+        if (isEnd.getAsBoolean()) {
             handOver(null);
         } else {
             readOn();

@@ -153,8 +153,12 @@ public final class HttpSettlements implements Settlements {
         }
 
         @Override
-        public boolean hasServedMoreThan(int rows) {
+        public void noteServed(int rows) {
             mostRows = Math.max(mostRows, rows);
+        }
+
+        @Override
+        public boolean hasServedMoreThan(int rows) {
             return mostRows > rows;
         }
     }
