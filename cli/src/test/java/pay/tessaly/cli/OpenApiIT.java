@@ -104,6 +104,8 @@ class OpenApiIT {
                 reserve 2
                 limited 409
                 approval completed by admin
+                debt debt_repaid debt_written_off
+                schedule Mon 6
                 refund fee 50
                 payout paid
                 payable 449999999900
