@@ -2,8 +2,6 @@ package pay.tessaly.cluster.replica;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
-import java.util.Queue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
@@ -52,8 +50,6 @@ final class Replica {
     private final Rivalry rivalry;
     private final Evictor evictor;
 
-    private final Queue<byte[]> unreplayed = new ArrayDeque<>();
-
     /** Null while it is being loaded. */
     private @Nullable LazyApplier stateMachine;
 
@@ -65,6 +61,7 @@ final class Replica {
     private long nextScrubMs;
     private @Nullable Semaphore permit;
     private boolean isStoreTickDue;
+    private boolean isReplaying;
     private boolean copied;
     private boolean closed;
 
@@ -93,36 +90,33 @@ final class Replica {
     }
 
     private void onLoaded(byte[] image) {
-        guarded(() -> {
-            var site = new LazyApplier.Site(
-                    store.history(),
-                    history -> shared.stateMachines().create(reactor.forLeaders(), shard(), history),
-                    custody,
-                    () -> running == null);
-            // A node hears of a new placement from its own copy of the directory.
-            var loaded = new LazyApplier(
-                    site, image, id != Shard.DIRECTORY_ID, store.log().segmentBytes());
-            while (store.log().nextWasCommitted()) {
-                unreplayed.add(store.log().applyNext().batch());
+        var site = new LazyApplier.Site(
+                store.history(),
+                history -> shared.stateMachines().create(reactor.forLeaders(), shard(), history),
+                custody,
+                () -> running == null);
+        // A node hears of a new placement from its own copy of the directory.
+        Replay started = new Replay(
+                store.log(),
+                () -> new LazyApplier(site, image, id != Shard.DIRECTORY_ID, store.log().segmentBytes()));
+        isReplaying = true;
+        replays.start(shard(), () -> {
+            if (!closed) {
+                guarded(() -> onSliceReplayed(started.step()));
             }
-            replays.start(shard(), () -> {
-                guarded(() -> replaySlice(loaded));
-                return !unreplayed.isEmpty();
-            });
+            return isReplaying && !closed;
         });
+        if (isReplaying && !closed) {
+            guarded(this::place);
+        }
     }
 
-    /** Until the last, nothing but this can reach the machine, which is behind what the log calls applied. */
-    private void replaySlice(LazyApplier loaded) {
-        if (closed) {
-            return;
+    private void onSliceReplayed(@Nullable LazyApplier finished) {
+        if (finished != null) {
+            isReplaying = false;
+            stateMachine = finished;
+            place();
         }
-        for (int left = Replays.sliceBytes(store.log().segmentBytes()); left > 0 && !unreplayed.isEmpty(); ) {
-            left -= unreplayed.element().length;
-            Batch.apply(unreplayed.remove(), loaded.current(), null);
-        }
-        stateMachine = unreplayed.isEmpty() ? loaded : null;
-        place();
     }
 
     /** On the word of a peer that has applied this entry. It needs the records, and the group may have no leader until then. */
@@ -156,7 +150,7 @@ final class Replica {
             heir.stop();
         }
         // The restart rule needs only the log, so it runs beside the replay. An heir may need a copy first.
-        boolean mayAskEarly = !unreplayed.isEmpty() && shard.switchedMove() == null;
+        boolean mayAskEarly = isReplaying && shard.switchedMove() == null;
         if ((stateMachine != null || mayAskEarly) && replicaId != Shard.NO_REPLICA_ID) {
             if (voter == null) {
                 takeAssignment(shard, replicaId);
@@ -413,7 +407,6 @@ final class Replica {
             voter.pause();
         }
         stateMachine = null;
-        unreplayed.clear();
         publish();
         closed = true;
         store.close();

@@ -38,7 +38,7 @@ public final class ShardStore {
      */
     private static final long MS_PER_SEGMENT_ALLOWED = 1430;
 
-    private static final int LEAST_SEGMENTS = 2;
+    private static final double LEAST_SHARE_OF_SEGMENTS = 0.25;
     private static final int LOG_BYTES_PER_IMAGE_BYTE = 16;
 
     /**
@@ -310,7 +310,7 @@ public final class ShardStore {
                 (double) (storage.keys().get() - keysAtCheckpoint) * LOG_BYTES_PER_KEY / wal.segmentBytes();
         double segments = wal.segmentsSince(walPosition);
         boolean isOld = loop.nowMs() - savedMs >= segmentsAllowed * MS_PER_SEGMENT_ALLOWED
-                && segments >= Math.max(LEAST_SEGMENTS, (double) LOG_BYTES_PER_IMAGE_BYTE * imageBytes / wal.segmentBytes());
+                && segments >= Math.max(segmentsAllowed * LEAST_SHARE_OF_SEGMENTS, (double) LOG_BYTES_PER_IMAGE_BYTE * imageBytes / wal.segmentBytes());
         return !saving && (isOld || Math.max(segments, keySegments) >= segmentsAllowed);
     }
 
