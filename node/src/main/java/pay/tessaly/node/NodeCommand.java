@@ -94,10 +94,7 @@ public abstract class NodeCommand implements Callable<Integer> {
         Identity peers = options.towardsPeers();
         InetSocketAddress http = options.local(options.http, clients);
         InetSocketAddress listen = options.local(options.listen, peers);
-        ReloadingSslContext httpTls = clients == null ? null : clients.forHttp();
-        ReloadingSslContext accepting = peers == null ? null : peers.forAcceptingPeers();
-        PeerNetwork.Tls peerTls =
-                peers == null || accepting == null ? null : new PeerNetwork.Tls(accepting, peers.forDiallingPeers());
+        var tls = new NodeTls(clients, peers);
         ReactorRoles roles = ReactorRoles.ofCores(options.loops);
         EventLoopGroup group = ReactorIo.newLoops("reactor", roles.pairs());
         EventLoopGroup fronts = roles.count() == 1 ? group : ReactorIo.newLoops("reactor-front", roles.pairs());
@@ -105,7 +102,7 @@ public abstract class NodeCommand implements Callable<Integer> {
         Stream.of(group, fronts).distinct().forEach(each -> each.forEach(loop -> loops.add((EventLoop) loop)));
         loops.forEach(loop -> loop.execute(Scheduling::wakePromptly));
         PeerNetwork network = new PeerNetwork(
-                loops, config.node().self().address(), NodeOptions.secret("TPAY_CLUSTER_SECRET"), peerTls);
+                loops, config.node().self().address(), NodeOptions.secret("TPAY_CLUSTER_SECRET"), tls.betweenPeers());
         Host host = new Host(
                 loops.stream().<Loop>map(NettyLoop::new).toList(),
                 network,
@@ -129,8 +126,9 @@ public abstract class NodeCommand implements Callable<Integer> {
                                 .toList()));
         server.meters().reactors().getFirst().watch(HeapMeters::addTo);
         server.meters().reactors().getFirst().watch(NodeLog::addTo);
+        ReloadingSslContext httpTls = tls.await().http();
         watchExpiry(server, httpTls, "clients");
-        watchExpiry(server, accepting, "nodes");
+        watchExpiry(server, tls.await().accepting(), "nodes");
         acceptLossIfNamed(config.node().lossConsent(), host, server.node().view());
         View view = server.node().view();
         OpenFiles.OF_PROCESS.requireRoomForPeers(2

@@ -90,7 +90,7 @@ public final class PeerNetwork implements Network {
     public record Tls(SslContext accepting, SslContext dialling) {}
 
     private final List<EventLoop> loops;
-    private final @Nullable Tls tls;
+    private final @Nullable Supplier<Tls> tls;
 
     /** Accepted connections that have yet to prove themselves, oldest first. */
     private final LinkedHashSet<Channel> strangers = new LinkedHashSet<>();
@@ -111,7 +111,7 @@ public final class PeerNetwork implements Network {
     /** For each address that leads to a node of another, the one that the log last named. */
     private final Map<String, String> loggedHolders = new ConcurrentHashMap<>();
 
-    public PeerNetwork(List<EventLoop> loops, String ownAddress, String secret, @Nullable Tls tls) {
+    public PeerNetwork(List<EventLoop> loops, String ownAddress, String secret, @Nullable Supplier<Tls> tls) {
         this.tls = tls;
         this.loops = loops;
         own = Handshake.Identity.draw(ownAddress);
@@ -439,11 +439,13 @@ public final class PeerNetwork implements Network {
                     channel.pipeline()
                             .addLast(
                                     peer == null
-                                            ? tls.accepting.newHandler(channel.alloc())
-                                            : tls.dialling.newHandler(
-                                                    channel.alloc(),
-                                                    peer.getHostString().replaceAll("[\\[\\]]|\\.$", ""),
-                                                    peer.getPort()));
+                                            ? tls.get().accepting.newHandler(channel.alloc())
+                                            : tls.get()
+                                                    .dialling
+                                                    .newHandler(
+                                                            channel.alloc(),
+                                                            peer.getHostString().replaceAll("[\\[\\]]|\\.$", ""),
+                                                            peer.getPort()));
                 }
                 channel.pipeline()
                         .addLast(

@@ -98,7 +98,8 @@ final class Replica {
         // A node hears of a new placement from its own copy of the directory.
         Replay started = new Replay(
                 store.log(),
-                () -> new LazyApplier(site, image, id != Shard.DIRECTORY_ID, store.log().segmentBytes()));
+                () -> new LazyApplier(
+                        site, image, id != Shard.DIRECTORY_ID, store.log().segmentBytes()));
         isReplaying = true;
         replays.start(shard(), () -> {
             if (!closed) {

@@ -310,7 +310,10 @@ public final class ShardStore {
                 (double) (storage.keys().get() - keysAtCheckpoint) * LOG_BYTES_PER_KEY / wal.segmentBytes();
         double segments = wal.segmentsSince(walPosition);
         boolean isOld = loop.nowMs() - savedMs >= segmentsAllowed * MS_PER_SEGMENT_ALLOWED
-                && segments >= Math.max(segmentsAllowed * LEAST_SHARE_OF_SEGMENTS, (double) LOG_BYTES_PER_IMAGE_BYTE * imageBytes / wal.segmentBytes());
+                && segments
+                        >= Math.max(
+                                segmentsAllowed * LEAST_SHARE_OF_SEGMENTS,
+                                (double) LOG_BYTES_PER_IMAGE_BYTE * imageBytes / wal.segmentBytes());
         return !saving && (isOld || Math.max(segments, keySegments) >= segmentsAllowed);
     }
 

@@ -119,8 +119,10 @@ final class FeedRead<T> {
         if (page.isWhole()) {
             source.noteServed(count);
         }
-        // This is asked only once the page is vouched for, since a longer one that is read beside it may have come by then.
-        BooleanSupplier isEnd = () -> page.isWhole() && (source.hasServedMoreThan(count) || count == 0) && count < wanted;
+        // This is asked only once the page is vouched for, since a longer one that is read beside it may have come by
+        // then.
+        BooleanSupplier isEnd =
+                () -> page.isWhole() && (source.hasServedMoreThan(count) || count == 0) && count < wanted;
         pageRows = page.isWhole() ? 2L * wanted : 1;
         long firstSeq = nextSeq();
         Iterator<Integer> doubted = answer.contestedSeqs.headSet(firstSeq + count).stream()

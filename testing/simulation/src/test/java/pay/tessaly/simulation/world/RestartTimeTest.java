@@ -34,7 +34,8 @@ class RestartTimeTest {
         time.passMs(15_000);
         world.machines().forEach(Machine::kill);
         time.passMs(5000);
-        world.gateway().setWeather(Weather.parse("{\"latency_ms\": {\"p50\": %d, \"p99\": %1$d}}".formatted(GATEWAY_MS)));
+        world.gateway()
+                .setWeather(Weather.parse("{\"latency_ms\": {\"p50\": %d, \"p99\": %1$d}}".formatted(GATEWAY_MS)));
 
         long startedMs = time.nowMs();
         world.machines().forEach(Machine::start);
