@@ -26,6 +26,8 @@ tests:
       - {series: 'tpay_storage_damage_total{part="log"}', values: '1+0x200'}
       - {series: 'tpay_reconciliation_lag_seconds', values: '12+0x200'}
       - {series: 'tpay_disk_free_bytes', values: '100000000000+0x200'}
+      - {series: 'tpay_disk_used_bytes', values: '4100000000+0x200'}
+      - {series: 'tpay_disk_budget_bytes', values: '4000000000+0x200'}
       - {series: 'tpay_filter_bytes', values: '100000000+100000x200'}
       - {series: 'tpay_filter_room_bytes', values: '1000000000+0x200'}
       - {series: 'tpay_health_check_failing{check="clock"}', values: '0+0x200'}
@@ -64,6 +66,8 @@ tests:
       - {series: 'tpay_reconciliation_lag_seconds', values: '0+60x200'}
       - {series: 'tpay_webhook_lag_seconds{webhook="orders"}', values: '0+60x200'}
       - {series: 'tpay_disk_free_bytes', values: '1000000+0x200'}
+      - {series: 'tpay_disk_used_bytes', values: '5000000000+0x200'}
+      - {series: 'tpay_disk_budget_bytes', values: '4000000000+0x200'}
       - {series: 'tpay_filter_bytes', values: '800000000+0x200'}
       - {series: 'tpay_filter_room_bytes', values: '1000000000+0x200'}
       - {series: 'tpay_health_check_failing{check="clock"}', values: '1+0x200'}
@@ -74,7 +78,7 @@ tests:
       - expr: count(count by (alertname) (ALERTS{alertstate="firing"})) or vector(0)
         eval_time: 90m
         exp_samples:
-          - value: 24
+          - value: 25
   - name: an archive that is on stands in for backups, and pages when it is behind
     interval: 15s
     input_series:

@@ -42,7 +42,7 @@ groups:
           runbook: docs/operating/runbook.md#replicahalted
 
       - alert: ReplicaBehind
-        expr: 'tpay_replicas{state=~"loading|waiting_for_peers|catching_up|no_leader"} > 0'
+        expr: 'tpay_replicas{state=~"loading|waiting_for_peers|catching_up|no_leader|short"} > 0'
         for: 15m
         labels:
           severity: ticket
@@ -184,6 +184,15 @@ groups:
         annotations:
           summary: 'The disk of {{ $labels.instance }} is nearly full, or will be in six hours'
           runbook: docs/operating/runbook.md#diskfilling
+
+      - alert: DiskOverBudget
+        expr: 'tpay_disk_used_bytes > 1.2 * tpay_disk_budget_bytes'
+        for: 15m
+        labels:
+          severity: ticket
+        annotations:
+          summary: '{{ $labels.instance }} keeps a fifth more than its disk budget'
+          runbook: docs/operating/runbook.md#diskoverbudget
 
       - alert: FiltersOutgrowingMemory
         expr: 'tpay_filter_bytes > 0.7 * tpay_filter_room_bytes or predict_linear(tpay_filter_bytes[1h], 6 * 3600) > tpay_filter_room_bytes'

@@ -15,7 +15,7 @@ Drills:
   take-over     all 3 nodes are killed and their disks deleted, and the cluster is restored from its archive
   trailing      all 3 nodes are killed, and what a restore of their trailing archive would lose is noted. They then start again
   store-outage  the folder of a waiting archive is gone for OUTAGE_S, and a node's heap is noted
-  tiering       3 nodes evict 90% of a sale's checkouts. One is rebuilt, a second sale runs, and old orders are read and refunded
+  budget        3 nodes play a sale within BUDGET of disk each. Old orders are then read and refunded, and a node is rebuilt
   no-directory  two of the directory's three nodes are killed, which share no other shard
   zone          one of ZONES zones of NODES nodes is killed for 20 s
   region        6 nodes keep five replicas in 3 zones, and the zone that leads is dead for 90 s
@@ -27,11 +27,11 @@ Drills:
                 LARGE_ORDERS=1 fills it with orders of 3.7 KB, which is much quicker
   full-books    3 nodes play a sale, and their disks are measured. Old orders are read, two backups are taken, and a node is rebuilt
 Settings: NODES, ZONES, CORES (of each node), FIRST_CPU, NODE_CPUS (how many all nodes share), TOOL_CPUS,
-  PORT (the first of 900), RAMP_S, WARM_S, HOLD_S, WINDOW_S, OUTAGE_S, BUCKET (for the archive), WORKLOAD, INIT_FLAGS, NODE_JAVA_OPTS, TPAY, OLD_TPAY, KEEP (a folder for logs)"
+  PORT (the first of 900), RAMP_S, WARM_S, HOLD_S, WINDOW_S, OUTAGE_S, BUCKET and SPARE (its stores), WORKLOAD, INIT_FLAGS, NODE_JAVA_OPTS, TPAY, OLD_TPAY, KEEP (a folder for logs)"
 (($# == 2)) || { echo "$usage" >&2 && exit 2; }
 drill=${1//-/_} RATE=$2
 : "${NODES:=3}" "${ZONES:=3}" "${CORES:=1}" "${FIRST_CPU:=0}" "${NODE_CPUS:=24}" "${TOOL_CPUS:=24-31}" "${PORT:=7000}"
-: "${HOLDS:=1000000}" "${FILL_RATE:=30000}" "${HISTORY_MB:=20000}"
+: "${HOLDS:=1000000}" "${FILL_RATE:=30000}" "${HISTORY_MB:=20000}" "${BUDGET:=4GB}"
 : "${RAMP_S:=30}" "${WARM_S:=40}" "${HOLD_S:=30}" "${WINDOW_S:=5}" "${OUTAGE_S:=45}"
 source "$(dirname "$(readlink -f "$0")")/rig.sh"
 mapfile -t all < <(seq "$NODES")
@@ -424,57 +424,59 @@ drill_store_outage() {
   exit
 }
 
-drill_tiering() {
+drill_budget() {
   mkdir "$folder/archive"
-  INIT_FLAGS="${INIT_FLAGS:-} --checkout-shards 3 --archive ${BUCKET:-$folder/archive}" found_cluster 3
-  start_sale $((WARM_S + 1)) 0 1 2 3
-  old_orders place 0 14000 $((14000 * 3 / 2 / WARM_S)) 14000
+  INIT_FLAGS="${INIT_FLAGS:-} --archive ${BUCKET:-$folder/archive} --trailing" found_cluster 3
+  "$tpay" archive keep-local "$BUDGET" --spare "${SPARE:-$folder/spare}" --url "$(url 1)" >/dev/null
+  old_orders place 0 4000 1000 4000 >/dev/null
+  start_sale $((WARM_S + HOLD_S)) 0 1 2 3
+  while (($(second) < duration_s)); do
+    echo "$(second) $(du -sB 1000000 "$folder"/n[123] 2>/dev/null | cut -f 1 | paste -sd ' ') $(history_mb 1)"
+    sleep 5
+  done >"$folder/disks.txt"
+  awk '{ for (node = 2; node <= 4; node++) if ($node > most) most = $node }
+    END { print "no node passed " most " MB, while its history grew to " $5 " MB" }' "$folder/disks.txt"
+  echo "n1 keeps$(for part in history segments outlines index; do printf ' %s %s MB,' "$part" "$(part_mb 1 $part)"; done)" \
+    "and the nodes made $(gauge 'history_fetches_total{result="succeeded"}') fetches"
   report || true
-  show_tiers local 0 2000
-  local whole_mb
-  whole_mb=$(checkout_mb 1 history --apparent-size)
-  "$tpay" archive keep-local "$((whole_mb * 1000 / 40))KB" --spare "${SPARE:-$folder/spare}" --url "$(url 1)" >/dev/null
-  sleep 20
-  "$tpay" archive keep-local all --url "$(url 1)"
-  show_tiers evicted 4000 10000
-  local fetches
-  fetches=$(gauge 'history_fetches_total{result="succeeded"}')
-  RAMP_S=1 WARM_S=1 start_sale "$HOLD_S" 0 1 2 3
-  at "$HOLD_S"
-  echo "the second sale's $(tr -d , <"$folder/load.log" | awk '$5 == "accepted" { sum += $6 } END { print sum }') new ids" \
-    "made $(($(gauge 'history_fetches_total{result="succeeded"}') - fetches)) fetches, after $fetches"
-  report || true
+  echo "evicted: $(old_orders read 0 2000 30 300)"
+  echo "evicted: $(old_orders refund 2000 2000 400 2000)"
+  time_rebuild
+  [[ -n ${NO_VERIFY:-} ]] || "$tpay" verify --url "$(url 1)" 2>/dev/null | tail -n 1
   ! grep -h "has left this node's disk" "$folder"/n[0-9].log
   exit
 }
 
-# show_tiers WHAT FIRST COUNT: times old orders and a rebuild, and says what the checkout shards take.
-show_tiers() {
-  echo "$1: n1's checkout shards take $(checkout_mb 1) MB: history $(checkout_mb 1 history), segments $(checkout_mb 1 segments), outlines $(checkout_mb 1 outlines), index $(checkout_mb 1 index)"
-  # So few that nearly each needs a page of its own.
-  echo "$1: $(old_orders read 2000 12000 30 300)"
-  echo "$1: $(old_orders refund "$2" "$3" 400 "$3")"
+time_rebuild() {
+  local began_ms
   stop_nodes KILL 3
   rm -r "$folder/n3"
-  local began_s=$SECONDS
+  began_ms=$(now_ms)
   start_node 3
+  await "n3 listens" curl -so /dev/null "$(url 3)/readyz"
+  echo "n3 listens after $(($(now_ms) - began_ms)) ms"
+  await "n3 votes" votes_everywhere 3
+  echo "n3 votes in every shard after $(($(now_ms) - began_ms)) ms, with $(part_mb 3 .) MB"
   await "n3 is ready" is_ready 3
   await "n3 has every shard" is_current_everywhere n3
-  echo "$1: n3 is rebuilt in $((SECONDS - began_s)) s, with $(checkout_mb 3) MB of checkout shards"
-  await "the leaders are back" is_settled 3
+  echo "n3 is rebuilt after $(($(now_ms) - began_ms)) ms, with $(part_mb 3 .) MB"
 }
+
+# By its own word, since the directory may still have its last run's. Each of 3 nodes has every shard.
+votes_everywhere() {
+  curl -s -m 5 -H "authorization: Bearer $TPAY_ADMIN_KEY" "$(url "$1")/metrics" |
+    awk -v shards="$(cluster_json | jq '.shards | length')" \
+      '/^tpay_replicas.state="(current|short)"/ { voting += $2 } END { exit voting < shards }'
+}
+
+# part_mb NODE FILE: of all its shards.
+part_mb() { { du -cB 1000000 "$folder/n$1"/shards/*/"$2" 2>/dev/null || true; } | tail -n 1 | cut -f 1; }
 
 old_orders() { taskset -c "$TOOL_CPUS" node "$scripts/old-orders.mjs" "$@" "$(urls 1 2 3)"; }
 
-# checkout_mb NODE [FILE [OPTION]]
-checkout_mb() {
-  cluster_json | jq -r --arg in "$folder/n$1/shards" --arg file "${2:-}" '.shards[] | select(.kind == "orchestrator") | "\($in)/\(.id)/\($file)"' |
-    { xargs du -csB 1000000 "${@:3}" 2>/dev/null || true; } | tail -n 1 | cut -f 1
-}
-
 # The sale's audit would take as long again, so it is cut short, and `verify` checks the books.
 drill_full_books() {
-  local began_ms checkouts=0
+  local checkouts=0
   found_cluster 3
   old_orders place 0 2000 1000 2000 >/dev/null
   sell_unaudited "$HOLD_S"
@@ -484,21 +486,13 @@ drill_full_books() {
   sleep "${SETTLE_S:-16}"
   echo "n1's shard workers have used $(thread_ticks 1 | awk '$1 == "shard" { print $2 / 100 }') s of CPU, and all its threads $(($(cpu_ticks 1) / 100)) s"
   echo "$checkouts accepted submits: $(history_mb 1) MB of history, and on the disk$(for part in history segments index; do
-    printf ' %s %s MB' "$part" "$(du -cB 1000000 "$folder"/n1/shards/*/$part 2>/dev/null | tail -n 1 | cut -f 1)"
+    printf ' %s %s MB' "$part" "$(part_mb 1 $part)"
   done)"
   if [[ -d $folder/first/shards/1/segments ]]; then take_backup second --since "$folder/first"; fi
   sync
   find "$folder"/n[123]/shards -type f -exec dd if={} iflag=nocache count=0 status=none \;
   echo "uncached: $(old_orders read 0 2000 100 200)"
-  stop_nodes KILL 3
-  rm -r "$folder/n3"
-  began_ms=$(now_ms)
-  start_node 3
-  await "n3 listens" curl -so /dev/null "$(url 3)/readyz"
-  echo "n3 listens after $(($(now_ms) - began_ms)) ms"
-  await "n3 is ready" is_ready 3
-  await "n3 has every shard" is_current_everywhere n3
-  echo "n3 is rebuilt after $(($(now_ms) - began_ms)) ms, with $(du -sB 1000000 "$folder/n3/shards" | cut -f 1) MB"
+  time_rebuild
   [[ -n ${NO_VERIFY:-} ]] || "$tpay" verify --url "$(url 1)" 2>/dev/null | tail -n 1
   exit
 }

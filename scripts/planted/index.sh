@@ -4,6 +4,6 @@
 # Keys that share a hash.
 plant hash-taken-for-key colliding-ids store/History 'item.key().equals(key)' 'item.key().length() == key.length()'
 plant collision-ends-look-up colliding-ids store/IndexRun 'entries[at] > hash' 'entries[at] >= hash'
-plant collision-replaces-key colliding-ids store/RecentKeys 'recordAt(at, key, hash) == null' 'slots[at] != hash'
+plant collision-replaces-key colliding-ids store/RecentKeys 'recordAt(at, key, hash, records) == null' 'slots[at] != hash'
 plant index-forgets-before-it-has colliding-ids store/History 'earlier = keys;' ''
 plant cold-id-waits-for-ever cold-ids store/PageWaits '>= PATIENCE_MS' '>= Long.MAX_VALUE'

@@ -18,7 +18,7 @@ plant segment-not-synced damaged-segments store/SegmentFolder 'draft.sync();' ''
 plant segment-not-salvaged damaged-segments store/SegmentFile 'offset < whole.length;' 'offset < 0;'
 plant segment-not-sealed-again damaged-segments store/Sealer 'if (damaged != null)' 'if (false)'
 plant segment-not-salted damaged-segments store/SegmentId 'Frames.salt(digest, to)' 0
-plant sealed-records-left damaged-segments store/Scrubber 'file.get().freeIfLeft(sealed);' ''
+plant sealed-records-left damaged-segments store/Scrubber 'history.freeIfLeft(sealed);' ''
 plant copied-index-unread colliding-ids store/KeyIndex 'IndexRun run = runs.get(each);' 'IndexRun run = runs.get(each); if (adoptedUpTo >= run.layout().upTo()) continue;' \
   'runs.addAll(adopted);' 'runs.addAll(adopted); adoptedUpTo = coveredUpTo();' 'private volatile boolean isOpen;' 'private volatile boolean isOpen; long adoptedUpTo;'
-plant backup-skips-a-segment restore store/SealedCopy 'next.to() <= historyEnd && copy(next)' 'next.to() <= historyEnd'
+plant backup-skips-a-segment restore store/SealedCopy 'Optional.of(() -> copy(next))' 'Optional.of(() -> {})'

@@ -3,12 +3,12 @@
 
 # Old history that leaves the local disks.
 plant evicted-unread eviction-stories tier/SegmentReader 'Arrays.equals(found.get(), records)' 'records.length > 0'
-plant evicted-before-checkpoint eviction-stories tier/Evictor 'store.afterCheckpoint(() -> evictNext(end, rule))' 'evictNext(end, rule)'
+plant evicted-before-checkpoint eviction-stories tier/Outliner 'store.afterCheckpoint(() -> {' 'reactor.loop().execute(() -> {'
 plant open-hold-evicted eviction-stories checkout/OldRecords 'hasLater.test(record.key())' true
 plant refund-encloses-nothing eviction-stories leader/CheckoutLeader 'encloseUnlessOpen(Subjects.of(command));' ''
 plant repeat-encloses-nothing eviction-stories leader/CheckoutLeader 'context.history().enclose(submit.id());' ''
 plant chargeback-encloses-nothing eviction-stories reconcile/CheckoutsRead 'Stream.of(fact.parent().owner())' 'Stream.empty()'
-plant index-lacks-evicted-keys eviction-stories store/HistoryFile 'item.position() < end' 'item.position() < end && item.local() != null'
+plant index-lacks-evicted-keys eviction-stories store/HistoryFile 'item.position() < end)' 'item.position() < end && item.local() != null)'
 plant rebuild-needs-the-store eviction-stories replica/Import 'if (!isTiered)' 'if (true)'
 plant earlier-store-forgotten eviction-stories placement/Tiering 'archive == null || !archive.stage().protects()' 'archive == null'
 plant predecessor-not-asked eviction-stories tier/SegmentReader 'mark.isEmpty()' true
@@ -17,3 +17,15 @@ plant cold-read-silences-shard eviction-stories replica/FetchWait 'PATIENCE_MS =
 plant hold-watch-meets-evicted tiered-faults gateway/SpareHolds 'catch (Evicted _)' 'catch (ArithmeticException _)'
 plant filling-child-evicts eviction-stories node/ShardStates 'state.ownership().isFilling()' false 'reconciliation.needsMending()' false
 plant lost-failure-encloses-nothing eviction-stories part/EnclosingHistory '        enclose(checkout);' ''
+
+# The disk as a cache.
+plant budget-ignored cache-stories store/DiskBudget 'usedBytes() > allowedBytes()' 'allowedBytes() == 0'
+plant budget-evicts-all cache-stories store/DiskBudget '&& isExceeded()' '&& allowedBytes() < 1_000_000'
+plant short-passes-for-current cache-stories replica/Voter 'replica.isShort() ? State.SHORT' 'false ? State.SHORT'
+plant short-replaces-old-copy cache-stories replica/Disposal 'status.state() == ReplicaStatus.State.CURRENT' 'status.state() != ReplicaStatus.State.LOADING'
+plant unstored-passes-for-evicted cache-stories store/OutlineExchange 'at < outlines().evictedEnd(), ' 'true, '
+plant peers-not-asked cache-stories replica/Peers 'ask(ableToAnswer(), from, to, then);' 'then.accept(null);'
+plant copied-index-not-cut cache-stories store/IndexRun 'KeyHash.position(entries[at + 1]) < end' true
+plant bare-outline-indexed cache-stories store/HistoryFile 'outline.form() == Outline.Form.BARE' false
+plant backup-fetches-evicted cache-stories store/FileCopies 'outline.from() == at &&' 'false &&'
+plant outline-never-thinned cache-stories store/OutlineMaker 'dropsKeys || thinned.length' 'dropsKeys && thinned.length'

@@ -59,6 +59,7 @@ import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.store.DamageCounts;
+import pay.tessaly.cluster.store.DiskBudget;
 import pay.tessaly.cluster.store.FilterMemory;
 import pay.tessaly.cluster.store.LastTime;
 import pay.tessaly.cluster.store.Storage;
@@ -436,8 +437,8 @@ public final class Node {
         return segments;
     }
 
-    public long unsealedBytes() {
-        return storage.unsealedBytes();
+    public DiskBudget diskBudget() {
+        return storage.budget();
     }
 
     public FilterMemory filters() {

@@ -32,7 +32,7 @@ public final class RestoredSettings {
         settings.put(LastBackup.SETTING, Long.toString(backup.takenAtMs()));
         if (Tiering.isUsed(old)) {
             // A backup has the whole history.
-            settings.putAll(Map.of(Tiering.KEEP_LOCAL, "", Tiering.EARLIER_STORES, ""));
+            settings.putAll(Map.of(Tiering.BUDGET, "", Tiering.KEEP_LOCAL, "", Tiering.EARLIER_STORES, ""));
         }
         Map<Integer, Long> ends = new HashMap<>();
         backup.parts().forEach(part -> ends.put(part.shard(), part.taken().historyEnd()));

@@ -28,7 +28,7 @@ record OverviewView(
     private static final String CHECKOUT = "/v1/checkouts/{id}";
     private static final Set<String> FAILED_CALLS = Set.of("error", "throttled", "no_answer", "rejected", "mismatch");
     private static final Set<String> BEHIND =
-            Set.of("loading", "waiting_for_peers", "halted", "catching_up", "no_leader");
+            Set.of("loading", "waiting_for_peers", "halted", "catching_up", "no_leader", "short");
     private static final double DEGRADED_FROM = 0.02;
     private static final double DOWN_FROM = 0.9;
 

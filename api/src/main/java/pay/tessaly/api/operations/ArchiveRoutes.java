@@ -24,7 +24,7 @@ import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
 
-/** Turning the archive on, choosing whether to wait for it and how much history stays local, and looking at it. */
+/** Turning the archive on, choosing whether to wait for it and how much of each disk the history may take, and looking at it. */
 record ArchiveRoutes(ArchiveControl archive) {
     private static final String PATH = "/v1/cluster/archive";
     private static final int MAX_URL_CHARS = 1024;
@@ -164,7 +164,7 @@ record ArchiveRoutes(ArchiveControl archive) {
         Fields body = exchange.body(Set.of("bytes", "spare_url"));
         long bytes = body.whole("bytes", 0, MAX_KEPT_BYTES, Tiering.KEEP_ALL);
         String spares = body.has("spare_url") ? addressIn(body, "spare_url") : null;
-        exchange.requireLevel(spares == null ? FeatureLevel.V0_5 : FeatureLevel.V0_6);
+        exchange.requireLevel(FeatureLevel.V0_7);
         Runnable save = () -> new DirectoryWrites(exchange)
                 .revise(ArchiveSetting.NAME, placement -> keeping(placement, bytes, spares), () -> show(exchange));
         ArchiveSetting setting = ArchiveSetting.of(exchange.placement());
@@ -206,8 +206,8 @@ record ArchiveRoutes(ArchiveControl archive) {
         }
         String kept = Long.toString(bytes);
         return spares == null
-                ? Map.of(Tiering.KEEP_LOCAL, kept)
-                : Map.of(Tiering.KEEP_LOCAL, kept, Tiering.SPARE_STORE, spares);
+                ? Map.of(Tiering.BUDGET, kept)
+                : Map.of(Tiering.BUDGET, kept, Tiering.SPARE_STORE, spares);
     }
 
     private static Map<String, String> change(ArchiveSetting setting) {
@@ -230,10 +230,10 @@ record ArchiveRoutes(ArchiveControl archive) {
                     .writeNumberProperty("evicted_bytes", status.evicted())
                     .writePOJOProperty("shards_left", status.shardsLeft())
                     .writePOJOProperty("nodes_left", status.nodesLeft());
-            if (Tiering.keepLocalBytes(placement) != Tiering.KEEP_ALL) {
-                json.writeNumberProperty("keep_local_bytes", Tiering.keepLocalBytes(placement));
+            if (Tiering.budgetBytes(placement) != Tiering.KEEP_ALL) {
+                json.writeNumberProperty("keep_local_bytes", Tiering.budgetBytes(placement));
             }
-            boolean evicts = status.evicted() > 0 || Tiering.keepLocalBytes(placement) != Tiering.KEEP_ALL;
+            boolean evicts = status.evicted() > 0 || Tiering.budgetBytes(placement) != Tiering.KEEP_ALL;
             json.writeBooleanProperty("needs_spare", evicts && !Tiering.hasSecondStore(placement));
             Json.optional(json, "spare_url", placement.settings().getOrDefault(Tiering.SPARE_STORE, ""));
             Json.objects(

@@ -18,7 +18,7 @@ import pay.tessaly.engine.metrics.StorageMeters;
 /** What one node says of itself. */
 public record NodeRoutes(Node node, NodeMeters meters, StorageMeters storage) {
     public NodeRoutes(Node node, NodeMeters meters) {
-        this(node, meters, new StorageMeters(meters.disk(), node.damage(), node.filters(), node::unsealedBytes));
+        this(node, meters, new StorageMeters(meters.disk(), node.damage(), node.filters(), node.diskBudget()));
     }
 
     public List<Route> routes() {

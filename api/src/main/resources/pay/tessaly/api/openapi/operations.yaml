@@ -58,8 +58,8 @@ calls:
     answers: {200: Archive}
   PUT /v1/cluster/archive/keep-local:
     operationId: setKeepLocal
-    summary: Let old checkouts leave the local disks
-    description: They are put in two stores first. Without an archive it gets 409 `no_archive`, without a second store 409 `no_spare`, and with a `spare_url` that fails its test 422 `unusable_store`.
+    summary: Keep each node's disk within a budget
+    description: The oldest history leaves, once two stores have it. Without an archive it gets 409 `no_archive`, without a second store 409 `no_spare`, and with a `spare_url` that fails its test 422 `unusable_store`.
     body: KeepLocalRequest
     answers: {200: Archive}
   PUT /v1/cluster/leader-zone:
@@ -320,7 +320,7 @@ schemas:
       shard: {type: integer}
       state: {$ref: ReplicaState}
       leading: {type: boolean}
-  ReplicaState: {type: string, examples: [current, catching_up, no_leader, waiting_for_peers, loading, down]}
+  ReplicaState: {type: string, examples: [current, short, catching_up, no_leader, waiting_for_peers, loading, down]}
   Founding:
     type: object
     required: [nodes]
@@ -437,7 +437,7 @@ schemas:
   KeepLocalRequest:
     type: object
     properties:
-      bytes: {type: integer, format: int64, minimum: 0, maximum: 1000000000000000, description: 'How much of each checkout shard''s newest history stays whole. Without it nothing more leaves, and nothing comes back.'}
+      bytes: {type: integer, format: int64, minimum: 0, maximum: 1000000000000000, description: 'How much of its disk each node''s data may take. Without it nothing more leaves, and nothing comes back.'}
       spare_url: {type: string, minLength: 1, maxLength: 1024, description: 'The store for the second copy. It must be in another bucket or folder than the archive. Without it the last one stays.'}
   Archive:
     type: object
@@ -452,9 +452,9 @@ schemas:
       lag_ms: {type: integer, minimum: 0, description: 'How long the oldest entry has waited, or the store has been silent. If nothing waits, how much a restore would lose.'}
       history_left_bytes: {type: integer, minimum: 0, description: Old history that is still to be uploaded.}
       needs_spare: {type: boolean, description: 'What is evicted has one store only, and nothing more leaves until a second is named.'}
-      keep_local_bytes: {type: integer, format: int64, minimum: 0, description: Absent if no history is to leave the local disks.}
+      keep_local_bytes: {type: integer, format: int64, minimum: 0, description: 'The budget of each node. Absent if no history is to leave the local disks.'}
       spare_url: {type: string, description: 'The store for the second copy of evicted history, if one was named.'}
-      evicted_bytes: {type: integer, format: int64, minimum: 0, description: 'How much history the checkout shards have evicted, counted once for each shard.'}
+      evicted_bytes: {type: integer, format: int64, minimum: 0, description: 'How much history has been evicted, counted once for each shard.'}
       shards_left: {type: array, items: {type: integer}, description: Shards that have no leader or whose leader has yet to catch the archive up.}
       nodes_left: {type: array, items: {$ref: Id}, description: Members that are down or have yet to hear of this state.}
       problems: {type: array, items: {$ref: ArchiveProblem}}

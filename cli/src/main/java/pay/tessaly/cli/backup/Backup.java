@@ -15,6 +15,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
@@ -46,6 +47,9 @@ public final class Backup {
 
     /** Few, to leave the nodes' disks and network to payments. */
     private static final int STREAMS = 3;
+
+    /** In each stream. One is then fetched while others are checked, compressed or synced. */
+    private static final int SEGMENTS_AT_ONCE = 3;
 
     /** The call may work later, or at another replica. */
     private static final class Unavailable extends RuntimeException {
@@ -109,7 +113,7 @@ public final class Backup {
             SealedCopy.Source replica = replicaOf(manifest.placement().shard(part.shard()), isSealed(manifest));
             if (isSealed(manifest)) {
                 new SealedCopy(files, replica, NodeConfig.LOG_SEGMENT_BYTES, name -> earlier.take(name, folder))
-                        .write(image, part.taken().historyEnd());
+                        .write(image, part.taken().historyEnd(), tasks -> atOnce(tasks, SEGMENTS_AT_ONCE));
             } else {
                 files.write(image, part.taken().historyEnd(), replica);
             }
@@ -161,20 +165,26 @@ public final class Backup {
 
     /** Stays with one replica until it fails. */
     private SealedCopy.Source replicaOf(Shard shard, boolean isSealed) {
-        int[] replicaId = {shard.id() % shard.replicas()};
-        return new BackupSource(
-                shard.id(),
-                target -> retry(tries -> {
-                    replicaId[0] = (replicaId[0] + Math.min(tries, 1)) % shard.replicas();
-                    return fetch("GET", target + "&slot=" + replicaId[0] + (isSealed ? BINARY : ""));
-                }));
+        AtomicInteger working = new AtomicInteger(shard.id() % shard.replicas());
+        return new BackupSource(shard.id(), target -> {
+            int first = working.get();
+            return retry(tries -> {
+                int replicaId = (first + tries) % shard.replicas();
+                byte[] data = fetch("GET", target + "&slot=" + replicaId + (isSealed ? BINARY : ""));
+                working.compareAndSet(first, replicaId);
+                return data;
+            });
+        });
     }
 
     private static void forEach(Manifest manifest, Consumer<Manifest.Part> action) {
-        manifest.parts().stream()
-                .gather(Gatherers.mapConcurrent(STREAMS, part -> {
-                    action.accept(part);
-                    return part;
+        atOnce(manifest.parts().stream().map(part -> () -> action.accept(part)), STREAMS);
+    }
+
+    private static void atOnce(Stream<Runnable> tasks, int most) {
+        tasks.gather(Gatherers.mapConcurrent(most, task -> {
+                    task.run();
+                    return task;
                 }))
                 .forEach(_ -> {});
     }

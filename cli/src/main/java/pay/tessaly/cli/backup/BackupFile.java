@@ -1,14 +1,16 @@
 package pay.tessaly.cli.backup;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -22,15 +24,20 @@ import pay.tessaly.cli.local.CommandFailure;
 record BackupFile(String name, String sha256) implements Encodable {
     /** @param known those that have been read already, by name */
     static List<BackupFile> allIn(Path folder, Map<String, BackupFile> known) throws IOException {
-        List<BackupFile> found = new ArrayList<>();
         try (Stream<Path> files = Files.walk(folder.resolve("shards"))) {
-            for (Path file : files.filter(Files::isRegularFile).sorted().toList()) {
-                String name = folder.relativize(file).toString();
-                BackupFile read = known.get(name);
-                found.add(read != null ? read : new BackupFile(name, sha256(file)));
-            }
+            return files.filter(Files::isRegularFile).sorted().toList().parallelStream()
+                    .map(file -> folder.relativize(file).toString())
+                    .map(name -> requireNonNullElseGet(known.get(name), () -> of(folder, name)))
+                    .toList();
         }
-        return found;
+    }
+
+    private static BackupFile of(Path folder, String name) {
+        try {
+            return new BackupFile(name, sha256(folder.resolve(name)));
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
     }
 
     boolean isIn(Path folder) {

@@ -65,7 +65,7 @@ public record ArchiveReport(JsonNode json) {
                     + " `tpay archive keep-local SIZE --spare URL`.";
         }
         if (json.has("keep_local_bytes")) {
-            return "\nEach checkout shard keeps its newest "
+            return "\nEach node keeps within "
                     + megabytes(json.path("keep_local_bytes").asLong()) + ". " + left;
         }
         return evicted == 0 ? "" : "\n" + left + " No more will.";

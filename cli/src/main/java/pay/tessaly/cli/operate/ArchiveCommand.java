@@ -62,21 +62,21 @@ public final class ArchiveCommand extends RemoteCommand {
     @Command(
             name = "keep-local",
             description = {
-                "Let old checkouts leave the nodes' disks. They are put in two stores first, and the archive can't be turned off.",
-                "They can still be read, repeated, refunded and charged back."
+                "Keep each node's disk within a budget. The oldest history leaves once two stores have it, and the archive can't be turned off.",
+                "Old checkouts can still be read, repeated, refunded and charged back."
             })
     int keepLocal(
             @Parameters(
                             paramLabel = "SIZE",
                             converter = KeptSize.Converter.class,
                             description =
-                                    "How much of each checkout shard's newest history stays, such as 20GB. With all, nothing more leaves.")
+                                    "How much each node's data may take, such as 20GB. With all, nothing more leaves.")
                     KeptSize size,
             @Option(
                             names = "--spare",
                             paramLabel = "URL",
                             description =
-                                    "Another bucket or folder for the second copy, so that they outlive the loss of the archive's. It is required the first time.")
+                                    "Another bucket or folder for the second copy, so that it outlives the loss of the archive's. It is required the first time.")
                     @Nullable
                     String spare)
             throws InterruptedException {

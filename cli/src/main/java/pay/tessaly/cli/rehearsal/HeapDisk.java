@@ -50,6 +50,12 @@ final class HeapDisk implements Disk {
 
     /** Its files are never copied. */
     @Override
+    public long size(String name) {
+        byte[] content = read(name);
+        return content == null ? 0 : content.length;
+    }
+
+    @Override
     public long identity(String name) {
         return read(name) == null ? 0 : 1;
     }

@@ -9,6 +9,8 @@ public final class CorruptException extends RuntimeException {
         HISTORY,
         /** It is rebuilt from the history. */
         INDEX,
+        /** The index lacks the keys of absent segments, which are fetched for them from {@link #position} on. */
+        KEYS,
         /** The copy is set aside, and a new one is made. */
         WHOLE_COPY,
         /** Its code has failed on bytes that the peers have too. The replica halts until its node starts again. */
@@ -32,6 +34,10 @@ public final class CorruptException extends RuntimeException {
     /** @param position where the first damaged record starts */
     public static CorruptException inHistory(String message, long position) {
         return new CorruptException(message, Part.HISTORY, position);
+    }
+
+    public static CorruptException lackingKeys(String message, long position) {
+        return new CorruptException(message, Part.KEYS, position);
     }
 
     public static CorruptException inIndex(String message) {

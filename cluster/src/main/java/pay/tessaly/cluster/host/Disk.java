@@ -29,6 +29,9 @@ public interface Disk {
     /** Tells a file from any copy of it. It survives renaming, a change of owner, and a snapshot of the volume. 0 if there is no file. */
     long identity(String name);
 
+    /** The length of a file, or 0 if there is none. */
+    long size(String name);
+
     /** The names directly inside a folder. */
     List<String> list(String folder);
 

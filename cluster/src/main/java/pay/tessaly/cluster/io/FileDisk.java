@@ -156,6 +156,11 @@ public final class FileDisk implements Disk {
 
     /** A copy may get the number of a deleted inode, but no tool can set the time at which an inode was made. */
     @Override
+    public long size(String name) {
+        return root.resolve(name).toFile().length();
+    }
+
+    @Override
     public long identity(String name) {
         try {
             Map<String, Object> file = Files.readAttributes(root.resolve(name), "unix:ino,creationTime");

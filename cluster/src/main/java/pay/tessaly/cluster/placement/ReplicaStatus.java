@@ -27,7 +27,9 @@ public record ReplicaStatus(int shard, State state, int epoch, boolean leading, 
         /** Its assignment has gone to another node. */
         RETIRED,
         /** It may vote, and knows of no leader. Below V0_3 this reads as {@link #CATCHING_UP}. */
-        NO_LEADER;
+        NO_LEADER,
+        /** It votes and is up to date, but still fetches old segments. No other copy may go until it has them. Since V0_7. */
+        SHORT;
 
         static final List<State> ALL = List.of(values());
     }

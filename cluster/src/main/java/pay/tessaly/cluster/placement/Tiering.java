@@ -12,7 +12,10 @@ import pay.tessaly.cluster.objects.StoreAddress;
 
 /** The settings by which old history leaves the local disks, and is found again. Since V0_5. Their names start with the archive's, so that they are revised with it. */
 public final class Tiering {
-    /** How many bytes at the end of each history stay whole. Once set it is never removed, since some replica may have evicted. */
+    /** How many bytes each node's data may take. Once set it is never removed, since some replica may have evicted. Since V0_7. */
+    public static final String BUDGET = ArchiveSetting.NAME + "-disk-budget";
+
+    /** What earlier releases had in its place: how many bytes at the end of each checkout shard's history stayed whole. */
     public static final String KEEP_LOCAL = ArchiveSetting.NAME + "-keep-local";
 
     /** The stores that may have evicted history which the present archive lacks, one a line. */
@@ -23,7 +26,7 @@ public final class Tiering {
 
     public static final long KEEP_ALL = Long.MAX_VALUE;
 
-    private static final Function<Placement, Boolean> HAS_SECOND_STORE = Tiering::hasSecondStore;
+    private static final Function<Placement, Long> USABLE_BUDGET = Tiering::deriveUsableBudget;
 
     /** One cluster's archive in one store. */
     public record Store(long clusterId, String url) {
@@ -45,7 +48,11 @@ public final class Tiering {
 
     /** Whether a replica may lack old records. */
     public static boolean isUsed(Placement placement) {
-        return !placement.settings().getOrDefault(KEEP_LOCAL, "").isEmpty();
+        return has(placement, BUDGET) || has(placement, KEEP_LOCAL);
+    }
+
+    private static boolean has(Placement placement, String setting) {
+        return !placement.settings().getOrDefault(setting, "").isEmpty();
     }
 
     /** Like {@link #isUsed}, for settings that may be out of date. */
@@ -53,8 +60,15 @@ public final class Tiering {
         return isUsed(placement) || ArchiveSetting.of(placement) != null;
     }
 
-    public static long keepLocalBytes(Placement placement) {
-        return isUsed(placement) ? Long.parseLong(placement.settings().getOrDefault(KEEP_LOCAL, "")) : KEEP_ALL;
+    /** For each node. Under an earlier release's setting, it is what that allowed for each of a node's replicas. */
+    public static long budgetBytes(Placement placement) {
+        if (has(placement, BUDGET) || !has(placement, KEEP_LOCAL)) {
+            return has(placement, BUDGET) ? Long.parseLong(placement.settings().getOrDefault(BUDGET, "")) : KEEP_ALL;
+        }
+        long replicas = placement.shards().stream().mapToLong(Shard::replicas).sum();
+        long perNode = Math.ceilDiv(replicas, placement.members().size());
+        long perReplica = Long.parseLong(placement.settings().getOrDefault(KEEP_LOCAL, ""));
+        return perReplica > KEEP_ALL / perNode ? KEEP_ALL : perReplica * perNode;
     }
 
     /** Whether the second copies would outlive the loss of the archive's store. Before 0.7 a cluster could evict without that. */
@@ -64,9 +78,13 @@ public final class Tiering {
         return spare != null && archive != null && !StoreAddress.overlap(spare, archive.url());
     }
 
-    /** What a replica must keep just now. Without a second store that is all, since the loss of the only one would take the evicted checkouts with it. */
-    public static long mustKeepBytes(Placement placement) {
-        return placement.derive(HAS_SECOND_STORE) ? keepLocalBytes(placement) : KEEP_ALL;
+    /** The budget just now. Without a second store there is none, since the loss of the only one would take the evicted history with it. */
+    public static long usableBudgetBytes(Placement placement) {
+        return placement.derive(USABLE_BUDGET);
+    }
+
+    private static long deriveUsableBudget(Placement placement) {
+        return hasSecondStore(placement) ? budgetBytes(placement) : KEEP_ALL;
     }
 
     /** Where evicted history may be. An archive that can be restored has all of it. */

@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.replica;
 
+import pay.tessaly.cluster.host.Loop;
+
 /**
  * Decides how fast one copy goes, from how long its pieces take. A move keeps the network and the disks busy half of
  * the time at most, so it speeds up on fast ones, and slows down when payments queue for them.
@@ -49,6 +51,16 @@ final class CopyPacer {
 
     void onWritten(long tookMs, long bytes) {
         writeMsPerByte = (double) tookMs / bytes;
+    }
+
+    /** Asks for the next piece when it is due. */
+    void pace(Loop loop, long askedMs, int bytes, Runnable next) {
+        long pauseMs = askedMs + periodMs(bytes) - loop.nowMs();
+        if (pauseMs > 0) {
+            loop.schedule(pauseMs, next);
+        } else {
+            next.run();
+        }
     }
 
     /** How long after asking for a piece of this size the next may be asked for. */

@@ -8,6 +8,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
@@ -16,6 +17,7 @@ import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.store.LogPosition;
+import pay.tessaly.cluster.store.OutlineCopy;
 import pay.tessaly.cluster.store.ShardStore;
 import pay.tessaly.cluster.store.Snapshot;
 
@@ -52,6 +54,11 @@ final class Export {
     static final int SEGMENT_PIECE = 30;
     static final int RUNS = 31;
     static final int RUN_PIECE = 32;
+
+    /** Since V0_7, as is the next. */
+    static final int OUTLINES = 33;
+
+    static final int RECORDS_AT_HAND = 34;
 
     private static final long KEEP_UNUSED_MS = 10_000;
 
@@ -103,6 +110,20 @@ final class Export {
             readAhead.serve(request.number(), Math.min(request.count(), MAX_PIECE_BYTES), sendRecords);
         } else if (type == OUTLINE) {
             store.readOutline(request.number(), request.number(), sendRecords);
+        } else if (type == OUTLINES) {
+            store.readOutlines(
+                    request.number(),
+                    request.number(),
+                    PIECE_BYTES,
+                    copies -> sendRecords.accept(
+                            copies == null
+                                    ? null
+                                    : new Encoder()
+                                            .list(copies, OutlineCopy::write)
+                                            .toBytes()));
+        } else if (type == RECORDS_AT_HAND) {
+            long from = request.number();
+            store.readAtHand(from, from + Math.min(request.count(), MAX_PIECE_BYTES), sendRecords);
         } else if (type == SALVAGE) {
             LogPosition last = LogPosition.read(request);
             reply.accept(Answer.ok(out -> store.log().spare(last).writeBackFrom(last, PIECE_BYTES, out)));

@@ -18,8 +18,8 @@ import pay.tessaly.cluster.store.SegmentPiece;
 final class FileExport {
     private static final int LISTED_SEGMENTS = 1024;
 
-    /** The one that is being sent and the next, for each of two peers or backups. */
-    private static final int KEPT_SEGMENTS = 4;
+    /** Those that a backup and a peer are being sent at once, and the next of each. */
+    private static final int KEPT_SEGMENTS = 8;
 
     private static final long KEEP_UNUSED_MS = 10_000;
 
@@ -44,8 +44,10 @@ final class FileExport {
     }
 
     void listSegments(Decoder request, Consumer<Answer> reply) {
-        List<SegmentId> listed = files.segmentsFrom(request.number(), LISTED_SEGMENTS);
-        reply.accept(Answer.ok(out -> out.list(listed, SegmentId::write)));
+        files.listWithEvicted(
+                request.number(),
+                LISTED_SEGMENTS,
+                listed -> reply.accept(Answer.ok(out -> out.list(listed, SegmentId::write))));
     }
 
     /** The thread that reads runs behind the reactors, so it has the next segment in memory before that is asked for. */

@@ -1,12 +1,16 @@
 package pay.tessaly.cluster.replica;
 
 import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.ColdTier;
+import pay.tessaly.cluster.store.OutlineCopy;
+import pay.tessaly.cluster.store.OutlineExchange;
 import pay.tessaly.cluster.store.Records;
 import pay.tessaly.cluster.store.Scrubber;
 import pay.tessaly.cluster.store.ShardLog;
@@ -27,6 +31,7 @@ final class HistoryRepair {
     private final Scrubber scrubber;
     private final ShardLog log;
     private final ColdTier cold;
+    private final OutlineExchange outlines;
     private boolean fetching;
     private boolean halted;
     private long nextMs;
@@ -40,6 +45,7 @@ final class HistoryRepair {
         scrubber = store.scrubber();
         log = store.log();
         cold = store.cold();
+        outlines = store.outlines();
         nextMs = reactor.loop().nowMs();
         progressMs = nextMs;
     }
@@ -70,8 +76,8 @@ final class HistoryRepair {
         }
         fetching = true;
         RemoteReplica peer = new RemoteReplica(reactor.router(), shard, placement.address(shard, replicaId));
-        if (Tiering.isUsed(placement) && position <= cold.end()) {
-            cold.diagnose(position, to -> fetchOutline(peer, position, to), () -> fetchRecords(peer, position));
+        if (Tiering.isUsed(placement) && position <= cold.outlinedEnd()) {
+            outlines.diagnose(position, to -> fetchOutline(peer, position, to), () -> fetchRecords(peer, position));
         } else {
             fetchRecords(peer, position);
         }
@@ -79,15 +85,20 @@ final class HistoryRepair {
 
     /** Damage just after the last outline may be the hole that a lost one has left. */
     private void fetchOutline(RemoteReplica peer, long position, long to) {
-        peer.outline(position, to, outline -> {
-            if (outline != null && outline.length > 0) {
-                cold.writeOutline(outline, () -> onRepaired(position));
-            } else if (outline != null && position == cold.end()) {
+        Consumer<@Nullable List<OutlineCopy>> take = copies -> {
+            if (copies != null && !copies.isEmpty()) {
+                outlines.write(copies.subList(0, 1), () -> onRepaired(position));
+            } else if (copies != null && position == cold.outlinedEnd()) {
                 fetchRecords(peer, position);
             } else {
                 retryLater();
             }
-        });
+        };
+        if (to == 0) {
+            peer.outlines(position, 0, reactor.view().placement().featureLevel(), take);
+        } else {
+            peer.oneOutline(position, to, take);
+        }
     }
 
     private void fetchRecords(RemoteReplica peer, long position) {

@@ -15,6 +15,7 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.Lineage;
+import pay.tessaly.cluster.store.OutlineCopy;
 import pay.tessaly.cluster.store.RunId;
 import pay.tessaly.cluster.store.SegmentId;
 import pay.tessaly.cluster.store.SegmentPiece;
@@ -25,7 +26,7 @@ import pay.tessaly.cluster.store.Snapshot;
  * Copies a peer's state. The history is the same everywhere, so only the missing end is fetched. The snapshot is asked
  * for last, so that the leader still has the log after it.
  *
- * <p>Sealed segments and the index come as files. Whatever lies before, between and after the peer's intact segments comes as records.
+ * <p>Outlines, the later sealed segments and the index come as files. Whatever lies before, between and after the peer's intact segments comes as records.
  */
 final class Import {
     private static final Logger LOG = LoggerFactory.getLogger(Import.class);
@@ -39,6 +40,7 @@ final class Import {
     private final RemoteReplica source;
     private final ShardStore store;
     private final boolean isTiered;
+    private final FeatureLevel level;
     private final boolean takesFiles;
     private final Consumer<@Nullable Snapshot> done;
     private final List<byte[]> unwritten = new ArrayList<>();
@@ -67,7 +69,8 @@ final class Import {
         pacer = new CopyPacer(paced);
         isTiered = Tiering.isUsed(reactor.view().newest());
 
-        takesFiles = reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_7);
+        level = reactor.view().placement().featureLevel();
+        takesFiles = level.atLeast(FeatureLevel.V0_7);
         this.source = new RemoteReplica(reactor.router(), shard, source);
         this.store = store;
         this.copiedUpTo = Math.max(copiedUpTo, store.startCopy());
@@ -93,26 +96,29 @@ final class Import {
         }));
     }
 
-    /** Of what the peer has evicted, this replica takes no more than the peer has kept. */
+    /** They take the place of their segments. Those that two stores aren't known to have are left to a {@link Refill}. */
     private void copyOutlines() {
         if (!isTiered) {
             copyFiles();
             return;
         }
         long askedMs = loop.nowMs();
-        source.outline(store.cold().end(), 0, ifAnswered((byte[] outline) -> {
-            if (outline.length > 0) {
-                long dueMs = askedMs + pacer.periodMs(outline.length);
-                store.cold()
-                        .writeOutline(
-                                outline, () -> loop.schedule(Math.max(0, dueMs - loop.nowMs()), this::copyOutlines));
+        source.outlines(store.cold().outlinedEnd(), fetchedUpTo, level, ifAnswered((List<OutlineCopy> copies) -> {
+            if (!copies.isEmpty()) {
+                int bytes = copies.stream().mapToInt(copy -> copy.file().length).sum();
+                store.outlines().write(copies, () -> pace(askedMs, bytes, this::copyOutlines));
                 return;
             }
-            copiedUpTo = Math.max(copiedUpTo, store.cold().end());
+            copiedUpTo = Math.max(copiedUpTo, store.cold().outlinedEnd());
             writingUpTo = copiedUpTo;
             fetchedUpTo = copiedUpTo;
             copyFiles();
         }));
+    }
+
+    /** Outlines have no keys, so an index that isn't copied could only be built by fetching their segments. */
+    private boolean needsIndex() {
+        return store.cold().outlinedEnd() > store.startCopy();
     }
 
     /**
@@ -120,7 +126,7 @@ final class Import {
      * distant peer comes as records, which is all that most copies need.
      */
     private void copyFiles() {
-        if (takesFiles && !pacer.isDistant()) {
+        if (takesFiles && (!pacer.isDistant() || needsIndex())) {
             listSegments(0);
         } else {
             filesFrom = takesFiles ? fetchedUpTo + ReadAhead.STRETCH_BYTES : Long.MAX_VALUE;
@@ -191,7 +197,7 @@ final class Import {
     /** A replica that lacks only a little of the history reads that for its keys, which is less work than a copy of the whole index. */
     private void copyIndex(List<RunId> runs) {
         long lackingBytes = runs.isEmpty() ? 0 : runs.getLast().upTo() - store.startCopy();
-        if (lackingBytes > runs.stream().mapToLong(RunId::bytes).sum()) {
+        if (needsIndex() || lackingBytes > runs.stream().mapToLong(RunId::bytes).sum()) {
             copyRuns(new ArrayDeque<>(runs), 0, new ArrayList<>());
         } else {
             copyHistory();
@@ -226,12 +232,7 @@ final class Import {
     }
 
     private void pace(long askedMs, int bytes, Runnable next) {
-        long pauseMs = askedMs + pacer.periodMs(bytes) - loop.nowMs();
-        if (pauseMs > 0) {
-            loop.schedule(pauseMs, next);
-        } else {
-            next.run();
-        }
+        pacer.pace(loop, askedMs, bytes, next);
     }
 
     /** The next stretch is fetched while the last is written. */

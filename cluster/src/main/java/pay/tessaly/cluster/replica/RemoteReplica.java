@@ -7,10 +7,12 @@ import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.store.Lineage;
 import pay.tessaly.cluster.store.LogPosition;
+import pay.tessaly.cluster.store.OutlineCopy;
 import pay.tessaly.cluster.store.QuorumMark;
 import pay.tessaly.cluster.store.RunId;
 import pay.tessaly.cluster.store.Salvage;
@@ -35,9 +37,35 @@ public record RemoteReplica(Router router, int shard, String address) {
         fetch(out -> out.number(Export.HISTORY_PIECE).number(from).number(maxBytes), then);
     }
 
-    /** See {@link pay.tessaly.cluster.store.ColdTier#readOutline}. */
-    void outline(long position, long to, Consumer<byte @Nullable []> then) {
-        fetch(out -> out.number(Export.OUTLINE).number(position).number(to), then);
+    /** The records between two positions, if its own disk has them. From level V0_7 on. */
+    void recordsAtHand(long from, long to, Consumer<byte @Nullable []> then) {
+        fetch(out -> out.number(Export.RECORDS_AT_HAND).number(from).number(to - from), then);
+    }
+
+    /**
+     * Some outlines from the one that has a position on.
+     *
+     * @param ownEnd where the asker's history ends. From level V0_7 on, it is sent none if it has all that they stand for
+     */
+    void outlines(long position, long ownEnd, FeatureLevel level, Consumer<@Nullable List<OutlineCopy>> then) {
+        if (level.atLeast(FeatureLevel.V0_7)) {
+            fetch(
+                    out -> out.number(Export.OUTLINES).number(position).number(ownEnd),
+                    bytes -> then.accept(bytes == null ? null : new Decoder(bytes).list(OutlineCopy::read)));
+        } else {
+            oneOutline(position, 0, then);
+        }
+    }
+
+    /** @param to where the damaged one ends that it is to replace, or 0 for any that is evicted */
+    void oneOutline(long position, long to, Consumer<@Nullable List<OutlineCopy>> then) {
+        fetch(out -> out.number(Export.OUTLINE).number(position).number(to), file -> {
+            if (file == null) {
+                then.accept(null);
+            } else {
+                then.accept(file.length == 0 ? List.of() : List.of(new OutlineCopy(to == 0, file)));
+            }
+        });
     }
 
     /** Some of its sealed segments that start at or after a position, in their order. From level V0_7 on, as are the next three. */

@@ -49,6 +49,7 @@ final class Replica {
     private final Heir heir;
     private final Rivalry rivalry;
     private final Evictor evictor;
+    private final Refill refill;
 
     /** Null while it is being loaded. */
     private @Nullable LazyApplier stateMachine;
@@ -72,12 +73,14 @@ final class Replica {
         this.id = id;
         this.onCorrupt = onCorrupt;
         custody = new Custody(reactor.loop(), reactor.background());
-        store = shared.storage().open(id, reactor.loop(), custody, onCorrupt);
+        Peers peers = new Peers(reactor, shared.node(), id);
+        store = shared.storage().open(id, reactor.loop(), custody, peers, onCorrupt);
+        refill = new Refill(reactor.loop(), peers, store, shared.moves());
         export = new Export(reactor, id, store, this::applyUpTo, () -> voter != null && voter.isSound());
         repair = new HistoryRepair(reactor, shared.node(), id, store);
         disposal = new Disposal(reactor, shared.node(), store.log());
         backoff = new CopyBackoff(reactor, id);
-        evictor = new Evictor(reactor, id, store);
+        evictor = new Evictor(reactor, id, store, shared.storage().budget());
         rivalry = new Rivalry(reactor, shared.node(), id);
         nextImportMs = reactor.loop().nowMs();
         nextScrubMs = nextImportMs;
@@ -248,6 +251,9 @@ final class Replica {
         }
         store.tick(applier);
         evictor.tick(applier::current);
+        if (mayRefill()) {
+            refill.tick();
+        }
         long nowMs = reactor.loop().nowMs();
         // A check stops at the first damage, and more is likely to follow.
         if (nowMs >= nextScrubMs || repair.hasRepairedSince(nowMs - SCRUB_EVERY_MS)) {
@@ -255,6 +261,21 @@ final class Replica {
             store.scrub();
         }
         applier.lendIfDue();
+    }
+
+    /** Copies after which other replicas can vote come first. */
+    private boolean mayRefill() {
+        return isShort()
+                && running == null
+                && shard().involves(shared.node())
+                && store.history().end() >= store.cold().outlinedEnd()
+                && shared.imports().availablePermits() > 0
+                && !shared.storage().isNearlyFull();
+    }
+
+    /** Whether it lacks segments that two stores aren't known to have. Only while it is loaded. */
+    boolean isShort() {
+        return store.cold().lacksAny();
     }
 
     long applyLagTicks() {
@@ -404,6 +425,7 @@ final class Replica {
     void close() {
         custody.reclaim();
         endTakingOver();
+        refill.stop();
         if (voter != null) {
             voter.pause();
         }

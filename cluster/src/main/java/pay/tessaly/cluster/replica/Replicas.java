@@ -144,7 +144,7 @@ public final class Replicas {
         requireNonNull(byShard.remove(shard)).close();
         boolean setAside = damage.part() == CorruptException.Part.WHOLE_COPY;
         String outcome = switch (damage.part()) {
-            case HISTORY, INDEX -> "stops until that is repaired";
+            case HISTORY, INDEX, KEYS -> "stops until that is repaired";
             case WHOLE_COPY -> "is set aside, and a new one will be made from its peers";
             case STATE_MACHINE -> "halts until its node starts again";
         };

@@ -225,7 +225,8 @@ final class Voter implements Consensus.Owner {
                 reactor.view().shortDisks().announce(shardId);
             }
         }
-        handOver.tell(peers, shared.warmUp().holdsBack());
+        // A short leader would have to ask its peers for every old record.
+        handOver.tell(peers, shared.warmUp().holdsBack() || (stateMachine != null && replica.isShort()));
     }
 
     /** The count of a dead leader's silence starts before it has a successor. */
@@ -458,8 +459,10 @@ final class Voter implements Consensus.Owner {
             state = admission.showsHalt() ? State.HALTED : State.WAITING_FOR_PEERS;
         } else if (!hasLeader()) {
             state = State.NO_LEADER;
+        } else if (!hasCaughtUp() || shared.folder().isOld(shardId)) {
+            state = State.CATCHING_UP;
         } else {
-            state = hasCaughtUp() && !shared.folder().isOld(shardId) ? State.CURRENT : State.CATCHING_UP;
+            state = replica.isShort() ? State.SHORT : State.CURRENT;
         }
         return new ReplicaStatus(shardId, state, epoch, isLeader(), reactor.index(), 0);
     }

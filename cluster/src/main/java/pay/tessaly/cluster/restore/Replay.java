@@ -22,7 +22,6 @@ import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.Split;
-import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.cluster.statemachine.StateMachine;
 
 /** Replays an archived cluster's shards, each from its newest base, through the log of the node that wrote that. */
@@ -63,12 +62,8 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
         foreground = cluster.store().foreground();
         for (Shard shard : placement.workingShards()) {
             if (shard.id() != Shard.DIRECTORY_ID) {
-                shards.add(new ShardReplay<>(
-                        cluster,
-                        work,
-                        shard,
-                        Tiering.mustKeepBytes(placement),
-                        history -> machines.apply(shard, history)));
+                shards.add(
+                        new ShardReplay<>(cluster, work, shard, placement, history -> machines.apply(shard, history)));
             }
         }
     }

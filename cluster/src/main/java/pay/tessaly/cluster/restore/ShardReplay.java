@@ -15,10 +15,14 @@ import pay.tessaly.cluster.archive.layout.LogObject;
 import pay.tessaly.cluster.archive.layout.Segment;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.cluster.placement.ArchiveSetting;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.cluster.replica.Batch;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.store.Format;
+import pay.tessaly.cluster.store.NoHistory;
 import pay.tessaly.cluster.store.OfflineHistory;
 import pay.tessaly.cluster.store.ShardFiles;
 
@@ -27,12 +31,15 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
     /** How much history may have its keys in memory, or be fetched again after a failure. */
     private static final long STEP_BYTES = 64 << 20;
 
+    /** The history that stays whole may take one of so many parts of a node's budget. Outlines and indexes need the rest. */
+    private static final int BUDGET_PARTS = 2;
+
     private final ArchivedCluster cluster;
     private final Disk disk;
     private final Shard shard;
     private final Function<ShardHistory, M> machines;
     private final OfflineHistory files;
-    private final long keepLocalBytes;
+    private final Placement placement;
     private @Nullable ShardHistory history;
     private @Nullable M machine;
     private long entry;
@@ -44,8 +51,8 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
 
     /** @param machines makes the shard's empty state machine */
     ShardReplay(
-            ArchivedCluster cluster, Disk disk, Shard shard, long keepLocalBytes, Function<ShardHistory, M> machines) {
-        this.keepLocalBytes = keepLocalBytes;
+            ArchivedCluster cluster, Disk disk, Shard shard, Placement placement, Function<ShardHistory, M> machines) {
+        this.placement = placement;
         this.cluster = cluster;
         this.disk = disk;
         this.shard = shard;
@@ -148,20 +155,24 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
             saveFetched(ShardFiles.START);
             files.deleteOutlines();
         }
-        long limit = Math.min(base.tail().from(), base.historyEnd() - keepLocalBytes);
+        long keptBytes = Tiering.usableBudgetBytes(placement)
+                / BUDGET_PARTS
+                / placement.workingShards().size();
+        long limit = Math.min(base.tail().from(), base.historyEnd() - keptBytes);
         if (limit <= files.evictedUpTo()) {
             return;
         }
-        M asked = machines.apply(files.unopened());
+        M asked = machines.apply(new NoHistory(base.historyEnd()));
         asked.load(new Decoder(base.image()));
         ShardHistory.Evictable rule = asked.evictable();
         if (rule != null) {
             saveFetched(fetchedUpTo().orElse(ShardFiles.START));
-            cluster.readHistory(
-                    shard.id(),
-                    files.evictedUpTo(),
-                    limit,
-                    segment -> files.evict(segment.from(), segment.records(), rule));
+            int cutBytes = requireNonNull(ArchiveSetting.latest(placement)).segmentBytes();
+            cluster.readHistory(shard.id(), files.evictedUpTo(), Math.min(limit, rule.pinnedFrom()), segment -> {
+                if (segment.to() <= rule.pinnedFrom()) {
+                    files.evict(segment.from(), segment.records(), rule, placement.featureLevel(), cutBytes);
+                }
+            });
         }
     }
 

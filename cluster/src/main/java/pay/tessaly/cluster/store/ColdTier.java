@@ -1,147 +1,160 @@
 package pay.tessaly.cluster.store;
 
-import static java.util.Objects.requireNonNull;
-
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Decoder;
-import pay.tessaly.base.ShardHistory;
+import pay.tessaly.base.Encoder;
+import pay.tessaly.cluster.host.CorruptException;
 
 /**
- * The start of one replica's history, of which its disk has only {@linkplain Outline outlines}. This makes them, exchanges them with
- * peers, and reads whole records back. It is used on the replica's loop.
+ * The start of one replica's history, which has {@linkplain Outline outlines}, and whose segments may therefore be <b>absent</b>. The
+ * oldest of them are <b>evicted</b>, since two stores have them. Any later one that is absent is <b>lacking</b>, as on a new replica, and
+ * must be fetched. It is used on the replica's loop.
  */
 public final class ColdTier {
+    /** A peer's answer has no room for a whole segment. */
+    private static final int FETCHED_AT_ONCE_BYTES = 1 << 20;
 
     private final Supplier<HistoryFile> file;
     private final Jobs jobs;
     private final Scrubber scrubber;
     private final FetchedPages pages;
+    private final int segmentBytes;
     private long freedUpTo = HistoryFile.START;
+    private long presentUpTo = HistoryFile.START;
     private String lastFailure = "";
 
-    ColdTier(Supplier<HistoryFile> file, Jobs jobs, Scrubber scrubber, FetchedPages pages) {
-
+    ColdTier(Supplier<HistoryFile> file, Jobs jobs, Scrubber scrubber, FetchedPages pages, int segmentBytes) {
         this.file = file;
         this.jobs = jobs;
         this.scrubber = scrubber;
         this.pages = pages;
+        this.segmentBytes = segmentBytes;
     }
 
-    /** Where the outlines end. */
-    public long end() {
+    public long outlinedEnd() {
         return outlines().end();
     }
 
+    public long evictedEnd() {
+        return outlines().evictedEnd();
+    }
+
+    /** Where the first lacking segment starts. Without one, that is at {@link #outlinedEnd} or beyond. */
+    public long firstLacking() {
+        presentUpTo = file.get().firstAbsent(Math.max(presentUpTo, evictedEnd()));
+        return presentUpTo;
+    }
+
+    public boolean lacksAny() {
+        return firstLacking() < outlinedEnd();
+    }
+
+    /** Where the oldest segment ends that is outlined and not evicted, or 0. */
+    public long nextEvictedEnd() {
+        return outlines().endOf(evictedEnd());
+    }
+
     /**
-     * Makes the outline of the next segment, if both stored copies have the very records that the disk has. That frees nothing yet.
+     * Evicts that segment, if both stored copies have the very records that the disk has. That frees nothing yet.
      *
-     * @param reach the position that the segment must reach
-     * @param upTo the end of a record, no earlier than that, which a checkpoint covers
-     * @param then is given whether it was made
-     * @param onFailure is told instead what is wrong with the store
+     * @param onFailure is told instead what is wrong
      */
-    public void evictNext(
-            long reach, long upTo, ShardHistory.Evictable rule, Consumer<Boolean> then, Consumer<String> onFailure) {
-        long from = end();
+    public void evictNext(Runnable then, Consumer<String> onFailure) {
+        long from = evictedEnd();
+        long to = nextEvictedEnd();
+        Consumer<CorruptException> onDamage = reporting(onFailure);
         jobs.attempt(
-                () -> file.get().recordsReaching(from, reach, upTo),
+                () -> file.get().recordsReaching(from, to, to),
                 own -> pages.secure(
                         from,
                         own,
                         isSame -> {
                             if (isSame) {
-                                jobs.run(() -> outline(from, own, rule), () -> then.accept(true));
+                                jobs.attempt(() -> markEvicted(from), _ -> then.run(), onDamage);
                             } else {
                                 onFailure.accept(
                                         "it lacks this replica's records from byte " + from + " on, or has others");
                             }
                         },
                         onFailure),
-                damage -> {
-                    scrubber.report(damage);
-                    then.accept(false);
-                });
+                onDamage);
     }
 
-    private void outline(long from, byte[] own, ShardHistory.Evictable rule) {
-        KeyIndex index = file.get().index();
-        outlines()
-                .put(outlines()
-                        .make(from, own, item -> rule.test(item, key -> index.hasLater(item, key, this::keyAt))));
+    private boolean markEvicted(long from) {
+        outlines().markEvicted(from);
+        return true;
     }
 
-    /** For a record that is indexed, and has no outline. */
-    private String keyAt(long position) {
-        HistoryFile history = file.get();
-        byte[] records = history.records(position, history.index().coveredUpTo(), 1);
-        return requireNonNull(HistoryFile.next(new Decoder(records), position)).key();
-    }
-
-    public boolean hasUnfreedBefore(long position) {
-        return freedUpTo < Math.min(position, end());
-    }
-
-    /** Gives back the space of the outlined records before a position. No entry after the checkpoint may need their values. */
+    /** Gives back the space of the evicted records before a position. No entry after the checkpoint may need those. */
     public void free(long position) {
-        if (hasUnfreedBefore(position)) {
-            long upTo = Math.min(position, end());
+        long upTo = Math.min(position, evictedEnd());
+        if (freedUpTo < upTo) {
             freedUpTo = upTo;
             jobs.run(() -> file.get().free(upTo), () -> {});
         }
     }
 
     /**
-     * For a peer: the file of the outline that has a position.
+     * Fetches the records of a lacking segment, and seals them.
      *
-     * @param to where the peer's damaged one ends, or 0. If this replica has evicted less, it then makes one that lacks nothing
-     * @param then given no bytes if there is none, and null on damage
+     * @param then told whether that worked
      */
-    public void readOutline(long position, long to, Consumer<byte @Nullable []> then) {
+    public void bringBack(long position, Consumer<Boolean> then) {
+        Consumer<String> onFailure = _ -> then.accept(false);
         jobs.attempt(
-                () -> {
-                    if (position < end()) {
-                        return outlines().fileAt(position);
-                    }
-                    return to == 0
-                            ? new byte[0]
-                            : outlines().make(position, file.get().recordsReaching(position, to, to), _ -> false);
-                },
-                then,
-                damage -> {
-                    scrubber.report(damage);
-                    then.accept(null);
-                });
+                () -> outlines().at(position),
+                outline -> fetchWhole(
+                        outline,
+                        records -> jobs.get(() -> seal(outline, position, records), made -> {
+                            jobs.runInTurn(() -> file.get().segments().writeDraft(made.id(), made.parts()));
+                            jobs.get(() -> file.get().publish(made.id()), then);
+                        }),
+                        onFailure),
+                reporting(onFailure));
     }
 
-    /** Takes a peer's outline: the next one, or one in place of a damaged one. */
-    public void writeOutline(byte[] outline, Runnable then) {
-        jobs.get(() -> outlines().put(outline), taken -> scrubber.noteRepaired(taken.from(), taken.to(), then));
+    /** A restored history's segments may end elsewhere than its outlines, so this fills only the gap. */
+    private SegmentDraft.Finished seal(Outline outline, long from, byte[] records) {
+        List<SegmentId> next = file.get().segments().from(from + 1, 1);
+        SegmentDraft draft = new SegmentDraft(from, SegmentDraft.blockBytes(segmentBytes));
+        draft.add(
+                records,
+                (int) (from - outline.from()),
+                next.isEmpty() ? outline.to() : next.getFirst().from());
+        return draft.finish();
+    }
+
+    /** All records that an outline stands for, from a store or a peer. */
+    void fetchWhole(Outline outline, Consumer<byte[]> then, Consumer<String> onFailure) {
+        fetchRest(outline, new Encoder((int) (outline.to() - outline.from())), then, onFailure);
+    }
+
+    private void fetchRest(Outline outline, Encoder fetched, Consumer<byte[]> then, Consumer<String> onFailure) {
+        long position = outline.from() + fetched.size();
+        if (position == outline.to()) {
+            then.accept(fetched.toBytes());
+        } else {
+            pages.read(
+                    outline,
+                    outline.pagesFrom(position, FETCHED_AT_ONCE_BYTES),
+                    records -> fetchRest(outline, fetched.raw(records, 0, records.length), then, onFailure),
+                    onFailure);
+        }
     }
 
     /**
-     * Says what a repair at a position needs.
+     * Whole records of an absent segment, from a position up to the first that reaches another or ends the segment.
      *
-     * @param onOutline is given the {@code to} for a peer's {@link #readOutline}
-     * @param onRecords is run instead if the outline is intact, and so a command has read a value that it lacks
-     */
-    public void diagnose(long position, LongConsumer onOutline, Runnable onRecords) {
-        jobs.attempt(
-                () -> outlines().fileAt(position),
-                _ -> onRecords.run(),
-                _ -> onOutline.accept(outlines().endOf(position)));
-    }
-
-    /**
-     * Whole records from the store, from a position up to the first that reaches another or ends the segment.
-     *
-     * @param then given null if no record starts there, or the store fails
+     * @param then given null if no record starts there, or they can't be had
      */
     void readRecords(long from, long reach, Consumer<byte @Nullable []> then) {
+        Consumer<String> onFailure = why -> {
+            lastFailure = why;
+            then.accept(null);
+        };
         jobs.attempt(
                 () -> outlines().at(from),
                 outline -> {
@@ -153,35 +166,28 @@ public final class ColdTier {
                                 lastFailure = "";
                                 then.accept(cut(records, wanted.getFirst().from(), from, reach));
                             },
-                            why -> {
-                                lastFailure = why;
-                                then.accept(null);
-                            });
+                            onFailure);
                 },
-                damage -> {
-                    scrubber.report(damage);
-                    then.accept(null);
-                });
+                reporting(_ -> then.accept(null)));
     }
 
     private static byte @Nullable [] cut(byte[] records, long position, long from, long reach) {
-        int start = boundaryFrom(records, 0, from - position);
+        int start = Frames.boundaryFrom(records, 0, from - position);
         return start == from - position
-                ? Arrays.copyOfRange(records, start, boundaryFrom(records, start, reach - position))
+                ? Arrays.copyOfRange(records, start, Frames.boundaryFrom(records, start, reach - position))
                 : null;
-    }
-
-    private static int boundaryFrom(byte[] records, int start, long offset) {
-        int at = start;
-        while (at < Math.min(offset, records.length)) {
-            at = Frames.end(records, at, records.length);
-        }
-        return at;
     }
 
     /** What was wrong with the store when whole records were last asked for, or empty. */
     public String lastFailure() {
         return lastFailure;
+    }
+
+    private Consumer<CorruptException> reporting(Consumer<String> onFailure) {
+        return damage -> {
+            scrubber.report(damage);
+            onFailure.accept(String.valueOf(damage.getMessage()));
+        };
     }
 
     private Outlines outlines() {

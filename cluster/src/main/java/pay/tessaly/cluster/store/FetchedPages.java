@@ -9,13 +9,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Evicted;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.host.ObjectStore;
 import pay.tessaly.cluster.host.StoreException;
 
-/** Fetches one replica's evicted records, and keeps them for the short time in which their readers come back. It is used on the replica's loop. */
-final class FetchedPages implements EvictedRecords.Pages {
+/** Fetches the records of one replica's absent segments, and keeps them for the short time in which their readers come back. It is used on the replica's loop. */
+final class FetchedPages implements AbsentRecords.Pages {
     private static final int MAX_KEPT_BYTES = 16 << 20;
     private static final int MAX_FETCHES = 200;
     private static final int MAX_WAITING_REQUESTS = 10_000;
@@ -49,6 +52,8 @@ final class FetchedPages implements EvictedRecords.Pages {
     private final int shard;
     private final Loop loop;
     private final StoredSegments segments;
+    private final PeerCopies peers;
+    private final LongSupplier evictedEnd;
 
     /** By where each page starts, the least lately used first. */
     private final Long2ObjectLinkedOpenHashMap<byte[]> kept = new Long2ObjectLinkedOpenHashMap<>();
@@ -60,16 +65,23 @@ final class FetchedPages implements EvictedRecords.Pages {
     private int waitingRequests;
     private long usedMs;
 
-    FetchedPages(int shard, Loop loop, StoredSegments segments) {
+    FetchedPages(int shard, Loop loop, StoredSegments segments, PeerCopies peers, LongSupplier evictedEnd) {
+        this.peers = peers;
+        this.evictedEnd = evictedEnd;
         this.shard = shard;
         this.loop = loop;
         this.segments = segments;
     }
 
     @Override
-    public byte[] recordsOf(Outline outline, Outline.Page page, int aheadBytes) {
+    public byte @Nullable [] ifFetched(Outline.Page page) {
         usedMs = loop.nowMs();
-        byte[] records = kept.getAndMoveToLast(page.from());
+        return kept.getAndMoveToLast(page.from());
+    }
+
+    @Override
+    public byte[] recordsOf(Outline outline, Outline.Page page, int aheadBytes) {
+        byte[] records = ifFetched(page);
         if (records != null) {
             return records;
         }
@@ -119,21 +131,49 @@ final class FetchedPages implements EvictedRecords.Pages {
         }
     }
 
-    /** The records that some pages in a row stand for. They are checked, and not kept. */
+    /**
+     * The records that some pages in a row stand for. They are checked, and not kept. Evicted ones are asked of the stores, and then of
+     * the peers, which may not have evicted them yet. For lacking ones it is the other way round.
+     */
     void read(Outline outline, List<Outline.Page> pages, Consumer<byte[]> then, Consumer<String> onFailure) {
-        long from = pages.getFirst().from();
-        long to = pages.getLast().to();
+        var part = new StoredSegments.Part(
+                shard,
+                outline.from(),
+                outline.to(),
+                pages.getFirst().from(),
+                pages.getLast().to());
+        Predicate<byte[]> isRight = records -> records.length == part.to() - part.from()
+                && pages.stream().allMatch(page -> page.standsFor(records, (int) (page.from() - part.from())));
+        if (outline.to() <= evictedEnd.getAsLong()) {
+            askStores(part, isRight, then, why -> askPeers(part, isRight, then, () -> onFailure.accept(why)));
+        } else {
+            // A command on a follower's background thread may be the reader, and only the loop may call a peer.
+            loop.execute(() -> askPeers(part, isRight, then, () -> askStores(part, isRight, then, onFailure)));
+        }
+    }
+
+    private void askStores(
+            StoredSegments.Part part, Predicate<byte[]> isRight, Consumer<byte[]> then, Consumer<String> onFailure) {
         await(
-                segments.read(new StoredSegments.Part(shard, outline.from(), outline.to(), from, to)),
-                (to - from) / BYTES_PER_MS,
+                segments.read(part),
+                (part.to() - part.from()) / BYTES_PER_MS,
                 records -> {
-                    if (pages.stream().allMatch(page -> page.standsFor(records, (int) (page.from() - from)))) {
+                    if (isRight.test(records)) {
                         then.accept(records);
                     } else {
-                        onFailure.accept("it has other records than shard " + shard + " had at byte " + from);
+                        onFailure.accept("it has other records than shard " + shard + " had at byte " + part.from());
                     }
                 },
                 onFailure);
+    }
+
+    private void askPeers(
+            StoredSegments.Part part, Predicate<byte[]> isRight, Consumer<byte[]> then, Runnable onFailure) {
+        peers.read(
+                part.from(),
+                part.to(),
+                records -> loop.execute(
+                        records != null && isRight.test(records) ? () -> then.accept(records) : onFailure));
     }
 
     /** See {@link StoredSegments#secure}. */

@@ -33,6 +33,30 @@ public final class FileCopies {
         return file.get().segments().from(position, most);
     }
 
+    /** The same with those that are evicted, since a backup may have them already. */
+    public void listWithEvicted(long position, int most, Consumer<List<SegmentId>> then) {
+        if (!file.get().isAbsent(position)) {
+            then.accept(segmentsFrom(position, most));
+            return;
+        }
+        jobs.attempt(() -> withEvicted(position, most), then, _ -> then.accept(segmentsFrom(position, most)));
+    }
+
+    private List<SegmentId> withEvicted(long position, int most) {
+        Outlines outlines = file.get().outlines();
+        List<SegmentId> listed = new ArrayList<>();
+        long at = position;
+        while (at < outlines.evictedEnd() && file.get().isAbsent(at) && listed.size() < most) {
+            Outline outline = outlines.at(at);
+            if (outline.from() == at && outline.form() != Outline.Form.OLD) {
+                listed.add(new SegmentId(at, outline.to(), outline.digest()));
+            }
+            at = outline.to();
+        }
+        listed.addAll(segmentsFrom(at, most - listed.size()));
+        return listed;
+    }
+
     /** No segment here goes beyond this. */
     public long segmentsEnd() {
         return file.get().segments().end();
@@ -49,7 +73,7 @@ public final class FileCopies {
         jobs.get(() -> SegmentFile.isIntact(id, whole), isIntact -> {
             if (isIntact) {
                 jobs.runInTurn(() -> segments.writeDraft(id, List.of(whole)));
-                jobs.get(() -> segments.publish(id), then);
+                jobs.get(() -> file.get().publish(id), then);
             } else {
                 then.accept(false);
             }

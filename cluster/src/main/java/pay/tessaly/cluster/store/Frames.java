@@ -35,6 +35,15 @@ final class Frames {
         return NONE;
     }
 
+    /** Among whole records from {@code start} on, the first boundary at or after an offset, or else their end. */
+    static int boundaryFrom(byte[] records, int start, long offset) {
+        int at = start;
+        while (at < Math.min(offset, records.length)) {
+            at = end(records, at, records.length);
+        }
+        return at;
+    }
+
     /** Divides whole records into parts, each of at most this size or of one record. */
     static List<byte[]> cut(byte[] records, int maxBytes) {
         List<byte[]> parts = new ArrayList<>();

@@ -1,6 +1,5 @@
 package pay.tessaly.cluster.store;
 
-import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -8,11 +7,10 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.cluster.host.CorruptException;
 
 /** A shard's history as its loop sees it. Appends gather in memory, and a worker writes them a block at a time. */
 final class History implements ShardHistory {
-    private static final int USUAL_RECORD_BYTES = 512;
-
     /** How far the history grows after a checkpoint before the keys from before it leave the memory. */
     private static final int EARLIER_KEYS_KEPT_BYTES = 1 << 20;
 
@@ -21,6 +19,9 @@ final class History implements ShardHistory {
 
     /** Many scans want only a few records. */
     private static final int FIRST_SCAN_BYTES = 8 << 10;
+
+    /** How much of an absent segment a scan has fetched at once. */
+    private static final int SCAN_AHEAD_BYTES = 1 << 20;
 
     /** What becomes of a request whose key the index can't look up without the disk. */
     interface Waits {
@@ -37,7 +38,7 @@ final class History implements ShardHistory {
     private final HistoryTail tail;
     private final HistoryCache cache;
     private final BlockCache blocks;
-    private final EvictedRecords evicted;
+    private final AbsentRecords absent;
     private final KeyHash.Records candidates = this::readIfOf;
 
     /** The keys since the last checkpoint. */
@@ -59,9 +60,9 @@ final class History implements ShardHistory {
         });
     }
 
-    History(HistoryFile stored, Jobs jobs, long end, Waits waits, EvictedRecords.Pages pages) {
+    History(HistoryFile stored, Jobs jobs, long end, Waits waits, AbsentRecords.Pages pages) {
         this.waits = waits;
-        evicted = new EvictedRecords(stored, pages);
+        absent = new AbsentRecords(stored, pages);
         this.stored = stored;
         this.jobs = jobs;
         recent = new RecentKeys(stored.index().hashing(), 0, candidates);
@@ -81,7 +82,7 @@ final class History implements ShardHistory {
             recent.put(key, position);
             uncountedKeys++;
         }
-        if (tail.filling().bytes().size() + record.size() > HistoryTail.BLOCK_BYTES - USUAL_RECORD_BYTES) {
+        if (tail.filling().bytes().size() + record.size() > HistoryTail.BLOCK_BYTES - HistoryFile.USUAL_RECORD_BYTES) {
             flush();
         }
         tail.filling().bytes().checked(record);
@@ -95,23 +96,25 @@ final class History implements ShardHistory {
 
     @Override
     public @Nullable Item find(String key, long since) {
-        Item item = find(key, (_, hash, position) -> position < since ? null : readIfOf(key, hash, position));
-        return item == null || item.position() < since ? null : item;
+        return find(key, (_, hash, position) -> position < since ? null : readIfOf(key, hash, position));
     }
 
     private @Nullable Item find(String key, KeyHash.Records indexed) {
         long hash = stored.index().hashing().of(key);
-        Item item = recent.find(key, hash);
+        Item item = recent.find(key, hash, indexed);
         if (item == null && earlier != null) {
-            item = earlier.find(key, hash);
+            item = earlier.find(key, hash, indexed);
         }
         return item != null ? item : stored.index().find(key, hash, indexed);
     }
 
     @Override
     public @Nullable Item readIfAtHand(long position) {
-        Item item = read(position);
-        return item.local() == null ? null : item;
+        Item item = tryRead(position);
+        if (item == null && isAbsent(position)) {
+            return absent.readIfKept(position);
+        }
+        return item != null ? item : read(position);
     }
 
     @Override
@@ -134,11 +137,19 @@ final class History implements ShardHistory {
     @Override
     public Item read(long position) {
         Item item = tryRead(position);
+        if (item == null && isAbsent(position)) {
+            item = absent.read(position, 0);
+        }
         if (item == null) {
             requireInsideRecord(position);
             throw stored.misled(position);
         }
         return item;
+    }
+
+    /** A read that has failed asks this afterwards, since the worker may have deleted the segment meanwhile. */
+    private boolean isAbsent(long position) {
+        return stored.isAbsent(position) && position < writtenEnd();
     }
 
     private @Nullable Item tryRead(long position) {
@@ -150,14 +161,14 @@ final class History implements ShardHistory {
     }
 
     private @Nullable Item tryReadFile(long position) {
-        if (position < stored.outlines().end()) {
-            return evicted.read(position);
+        if (stored.isAbsent(position)) {
+            return null;
         }
         byte[] cached = stored.segments().at(position) != null
                 ? blocks.recordAt(position)
                 : cache.recordAt(position, writtenEnd());
         Item item = HistoryFile.next(new Decoder(cached), position);
-        for (int bytes = USUAL_RECORD_BYTES;
+        for (int bytes = HistoryFile.USUAL_RECORD_BYTES;
                 item == null && bytes < GROWTH * HistoryFile.MAX_RECORD_BYTES;
                 bytes *= GROWTH) {
             item = HistoryFile.next(
@@ -172,23 +183,6 @@ final class History implements ShardHistory {
         if (position < HistoryFile.START || position > end()) {
             return false;
         }
-        while (position < Math.min(stored.outlines().end(), writtenEnd())) {
-            List<Item> outlined = evicted.from(position);
-            if (outlined.isEmpty()) {
-                return false;
-            }
-            for (Item item : outlined) {
-                if (item.position() >= end() || !visitor.test(item)) {
-                    return true;
-                }
-            }
-            position = outlined.getLast().next();
-        }
-        return scanWhole(position, visitor);
-    }
-
-    private boolean scanWhole(long from, Predicate<Item> visitor) {
-        long position = from;
         Decoder in = new Decoder(new byte[0]);
         if (position < end()) {
             in = bytesAt(position, FIRST_SCAN_BYTES);
@@ -196,10 +190,14 @@ final class History implements ShardHistory {
         while (position < end()) {
             Item item = HistoryFile.next(in, position);
             for (int bytes = HistoryFile.STRETCH_BYTES;
-                    item == null && bytes <= HistoryFile.MAX_RECORD_BYTES;
+                    item == null && bytes <= HistoryFile.MAX_RECORD_BYTES && !isAbsent(position);
                     bytes *= GROWTH) {
                 in = bytesAt(position, bytes);
                 item = HistoryFile.next(in, position);
+            }
+            if (item == null && isAbsent(position)) {
+                in = new Decoder(new byte[0]);
+                item = absent.read(position, SCAN_AHEAD_BYTES);
             }
             if (item == null) {
                 requireInsideRecord(position);
@@ -215,8 +213,14 @@ final class History implements ShardHistory {
 
     /** Tells a client's wrong position, which must not stop this replica, from damage. */
     private void requireInsideRecord(long position) {
-        if (position >= stored.outlines().end() && position < writtenEnd()) {
-            stored.requireInsideRecord(position, writtenEnd());
+        try {
+            if (!isAbsent(position) && position < writtenEnd()) {
+                stored.requireInsideRecord(position, writtenEnd());
+            }
+        } catch (CorruptException damage) {
+            if (!isAbsent(position)) {
+                throw damage;
+            }
         }
     }
 

@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.store;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -24,6 +26,8 @@ final class HistoryFile {
 
     /** With its frame. The largest is a checkout at every limit, with the gateway's longest ids, which has about 140 KB. */
     static final int MAX_RECORD_BYTES = 256 << 10;
+
+    static final int USUAL_RECORD_BYTES = 512;
 
     /** Nearly every record is shorter, so reads try this much first. */
     static final int STRETCH_BYTES = 64 << 10;
@@ -147,13 +151,28 @@ final class HistoryFile {
         return segments;
     }
 
-    /** The first position from this one on that is neither sealed nor evicted. */
-    long nextUnsealed(long from) {
-        long position = Math.max(from, outlines.end());
+    /** Whether a position is outlined, and has no segment. */
+    boolean isAbsent(long position) {
+        return position < outlines.end() && segments.at(position) == null;
+    }
+
+    /** The first position from this one on that no segment has. */
+    long firstAbsent(long from) {
+        long position = from;
         for (SegmentId sealed; (sealed = segments.at(position)) != null; ) {
             position = sealed.to();
         }
         return position;
+    }
+
+    /** The first position from this one on that is neither sealed nor outlined. */
+    long nextUnsealed(long from) {
+        return firstAbsent(Math.max(from, outlines.end()));
+    }
+
+    /** How much of the disk it takes, but for what is unsealed. */
+    long sealedBytes() {
+        return segments.bytes() + outlines.bytes() + index.bytes();
     }
 
     /** Gives back the space of the evicted records before this position. */
@@ -162,16 +181,22 @@ final class HistoryFile {
         punchHole(START, upTo);
     }
 
-    /** For a segment whose draft is durable. From now on its records are read there, and the history's own file frees them. */
-    void publish(SegmentId sealed) {
+    /**
+     * For a segment whose draft is durable. From now on its records are read there, and the history's own file frees them.
+     *
+     * @return false if another has come first
+     */
+    boolean publish(SegmentId sealed) {
         if (segments.isDamaged(sealed)) {
             LOG.warn("{} was damaged, and is sealed again", segments.nameOf(sealed));
             counts.countFound(DamageCounts.Part.HISTORY);
             counts.countRepaired(DamageCounts.Part.HISTORY);
         }
-        if (segments.publish(sealed)) {
+        boolean isNew = segments.publish(sealed);
+        if (isNew) {
             punchHole(sealed.from(), sealed.to());
         }
+        return isNew;
     }
 
     /** For a segment that has just been read whole. A crash may have come before its hole, or a repair after it. */
@@ -221,6 +246,12 @@ final class HistoryFile {
         return Arrays.copyOf(bytes, bytes.length - in.remaining());
     }
 
+    /** The record that is known to start at a position. */
+    ShardHistory.Item recordAt(long position, long upTo) {
+        ShardHistory.Item usual = next(new Decoder(read(position, USUAL_RECORD_BYTES)), position);
+        return usual != null ? usual : requireNonNull(next(new Decoder(records(position, upTo, 1)), position));
+    }
+
     /** The fewest whole records from a position that reach another, each checked. */
     byte[] recordsReaching(long from, long reach, long upTo) {
         byte[] bytes = read(from, (int) (Math.min(upTo, reach + MAX_RECORD_BYTES) - from));
@@ -255,7 +286,8 @@ final class HistoryFile {
             holesBefore = holes.get();
             Stretch stretch = segments.stretchAt(position);
             if (stretch.records() == null) {
-                damageStart = findDamage(Math.max(outlines.end(), stretch.from()), position, upTo);
+                long first = position < outlines.end() ? stretch.from() : Math.max(outlines.end(), stretch.from());
+                damageStart = findDamage(first, position, upTo);
             } else {
                 damageStart = stretch.startsRecord(position) ? position : NO_DAMAGE;
             }
@@ -334,9 +366,7 @@ final class HistoryFile {
             IndexEntries entries = new IndexEntries(0);
             long position = index.coveredUpTo();
             while (position < end && entries.size() < KEYS_PER_RUN) {
-                position = position < outlines.end()
-                        ? collectOutlinedKeys(position, end, entries)
-                        : collectKeys(position, end, entries);
+                position = collectKeys(position, end, entries);
             }
             index.add(entries, position);
             if (position < end) {
@@ -353,6 +383,9 @@ final class HistoryFile {
             collectKey(item, entries);
             position = item.next();
         }
+        if (position == from && isAbsent(from)) {
+            return collectOutlinedKeys(from, end, entries);
+        }
         if (position == from) {
             requireInsideRecord(position, end);
             throw misled(position);
@@ -361,12 +394,15 @@ final class HistoryFile {
     }
 
     private long collectOutlinedKeys(long from, long end, IndexEntries entries) {
-        outlines.forEachFrom(from, item -> {
-            if (item.position() < end) {
-                collectKey(item, entries);
-            }
-        });
-        return Math.min(end, outlines.at(from).to());
+        Outline outline = outlines.at(from);
+        if (outline.form() == Outline.Form.BARE) {
+            throw CorruptException.lackingKeys(indexName + " lacks the keys of absent segments", from);
+        }
+        outlines.pagesAt(from).stream()
+                .flatMap(listing -> listing.items().stream())
+                .filter(item -> item.position() >= from && item.position() < end)
+                .forEach(item -> collectKey(item, entries));
+        return Math.min(end, outline.to());
     }
 
     private void collectKey(ShardHistory.Item item, IndexEntries entries) {

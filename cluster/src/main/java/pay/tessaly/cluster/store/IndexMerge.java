@@ -8,8 +8,6 @@ import java.util.List;
  * that of another key with the same hash.
  */
 final class IndexMerge {
-    private static final int PAGES_PER_READ = 128;
-
     private static final class Cursor {
         private final IndexRun run;
         private long[] entries = {};
@@ -29,8 +27,8 @@ final class IndexMerge {
                 if (nextPage >= run.layout().pages()) {
                     return false;
                 }
-                entries = run.readPages(nextPage, PAGES_PER_READ);
-                nextPage += PAGES_PER_READ;
+                entries = run.readPages(nextPage, IndexRun.PAGES_PER_READ);
+                nextPage += IndexRun.PAGES_PER_READ;
                 at = 0;
             }
             hash = entries[at];

@@ -1,6 +1,7 @@
 package pay.tessaly.cluster.store;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
 import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -20,6 +21,9 @@ final class IndexRun {
 
     /** With the checksum and the length. The last page may be shorter. */
     static final int PAGE_BYTES = PAGE_ENTRIES * ENTRY_BYTES + 6;
+
+    /** For a reader of all its pages. */
+    static final int PAGES_PER_READ = 128;
 
     private static final int LINES_PER_READ = 1 << 14;
 
@@ -171,6 +175,18 @@ final class IndexRun {
     private int firstPage(long line) {
         mayHave(line, 0);
         return FilterLine.firstPage(filter.lines(), line);
+    }
+
+    /** Gives the hashes and places of the records before a position, in their order. */
+    void forEachBefore(long end, LongLongBiConsumer action) {
+        for (int page = 0; page < layout.pages(); page += PAGES_PER_READ) {
+            long[] entries = readPages(page, PAGES_PER_READ);
+            for (int at = 0; at < entries.length; at += 2) {
+                if (KeyHash.position(entries[at + 1]) < end) {
+                    action.accept(entries[at], entries[at + 1]);
+                }
+            }
+        }
     }
 
     /** Hashes and places in turn, of up to so many pages. */

@@ -56,6 +56,11 @@ final class Jobs {
                 _ -> then.run());
     }
 
+    /** On the loop, for damage that a job has found and that no peer's records would mend. */
+    void stopReplica(CorruptException damage) {
+        onCorrupt.accept(damage);
+    }
+
     /** About how much of the history may be written between two syncs. */
     int sliceBytes() {
         return sliceBytes;

@@ -37,7 +37,7 @@ record KeyHash(long seed, int bits) {
         return place == place(key, position(place)) ? records.ifOf(key, hash, position(place)) : null;
     }
 
-    private static long position(long place) {
+    static long position(long place) {
         return ~place >>> TAG_BITS;
     }
 }

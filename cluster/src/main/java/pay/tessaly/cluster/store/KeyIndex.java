@@ -34,6 +34,8 @@ final class KeyIndex {
     /** For each run, so that merging speeds up when it falls behind. */
     private static final int STEP_ENTRIES = 8192;
 
+    private static final int KEYS_PER_SYNC = 1 << 18;
+
     private static final Pattern NAME = Pattern.compile("(\\d{1,18})-(\\d{1,18})");
 
     private final Disk disk;
@@ -138,6 +140,13 @@ final class KeyIndex {
         return runs.isEmpty() ? HistoryFile.START : runs.getLast().layout().upTo();
     }
 
+    /** About how much of the disk it takes. */
+    synchronized long bytes() {
+        return runs.stream()
+                .mapToLong(run -> run.layout().pageStart(run.layout().pages()))
+                .sum();
+    }
+
     /** Oldest first. For the worker. */
     List<RunId> runs() {
         return runs.stream().map(IndexRun::id).toList();
@@ -150,13 +159,13 @@ final class KeyIndex {
     /**
      * Puts a peer's runs in the place of its own, if they cover more. Either set is right, so a crash may leave any mixture of them.
      *
-     * @param checkpointedEnd of the durable checkpoint, which no run may pass
+     * @param checkpointedEnd of the durable checkpoint. No run may pass that, so one that does is cut there
      * @throws CorruptException if one is damaged
      */
     void adoptCopies(long checkpointedEnd) {
-        if (copies.coveredUpTo() > coveredUpTo() && copies.coveredUpTo() <= checkpointedEnd) {
+        if (Math.min(copies.coveredUpTo(), checkpointedEnd) > coveredUpTo()) {
             List<IndexRun> old = List.copyOf(runs);
-            List<IndexRun> adopted = openCopies();
+            List<IndexRun> adopted = openCopies(checkpointedEnd);
             synchronized (this) {
                 stopMerges();
                 runs.clear();
@@ -173,18 +182,41 @@ final class KeyIndex {
         copies.delete();
     }
 
-    private List<IndexRun> openCopies() {
+    private List<IndexRun> openCopies(long end) {
         List<IndexRun> opened = new ArrayList<>();
         try {
             for (RunId run : copies.whole()) {
-                disk.rename(copies.nameOf(run), nameOf(run));
-                opened.add(IndexRun.open(disk, memory, nameOf(run), hashing, run.from(), run.upTo()));
+                if (run.upTo() <= end) {
+                    disk.rename(copies.nameOf(run), nameOf(run));
+                    opened.add(IndexRun.open(disk, memory, nameOf(run), hashing, run.from(), run.upTo()));
+                } else if (run.from() < end) {
+                    opened.add(cutCopy(run, end));
+                }
             }
         } catch (CorruptException damage) {
             opened.forEach(IndexRun::close);
             throw damage;
         }
         return opened;
+    }
+
+    /** A run with only the copy's entries for the records before a position. */
+    private IndexRun cutCopy(RunId copy, long end) {
+        IndexRun whole = IndexRun.open(disk, memory, copies.nameOf(copy), hashing, copy.from(), copy.upTo());
+        try {
+            long[] entries = {0};
+            whole.forEachBefore(end, (_, _) -> entries[0]++);
+            IndexRunWriter cut = start(copy.from(), end, entries[0]);
+            whole.forEachBefore(end, (hash, place) -> {
+                cut.add(hash, place);
+                if (--entries[0] % KEYS_PER_SYNC == 0) {
+                    cut.flush();
+                }
+            });
+            return cut.finish();
+        } finally {
+            whole.close();
+        }
     }
 
     /** Takes the keys of the stretch that comes next. They are durable on return. */

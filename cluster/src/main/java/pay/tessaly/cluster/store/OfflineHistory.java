@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.Disk;
 
@@ -44,10 +45,15 @@ public final class OfflineHistory implements AutoCloseable {
         return file.outlines().end();
     }
 
-    /** Keeps only the outline of the segment that comes next. */
-    public void evict(long position, byte[] records, ShardHistory.Evictable rule) {
+    /**
+     * Keeps only the outline of the segment that comes next. It has the keys, since each node builds its own index.
+     *
+     * @param level the cluster's, which decides the outline's form
+     */
+    public void evict(long position, byte[] records, ShardHistory.Evictable rule, FeatureLevel level, int cutBytes) {
         Outlines outlines = file.outlines();
-        outlines.put(outlines.make(position, records, item -> rule.test(item, _ -> false)));
+        Outline.Form form = level.atLeast(FeatureLevel.V0_7) ? Outline.Form.KEYED : Outline.Form.OLD;
+        outlines.put(outlines.make(form, cutBytes, position, records, item -> rule.test(item, _ -> false)), true);
         file.free(outlines.end());
     }
 
@@ -56,20 +62,10 @@ public final class OfflineHistory implements AutoCloseable {
         file.outlines().delete();
     }
 
-    /** For a state machine that is only loaded and looked at. */
-    public ShardHistory unopened() {
-        return historyEndingAt(HistoryFile.START);
-    }
-
     /** For a state machine whose history ends here. What the file has beyond is overwritten. */
     public ShardHistory openAt(long end) {
         file.prepare(end);
-        history = historyEndingAt(end);
-        return history;
-    }
-
-    private History historyEndingAt(long end) {
-        return new History(
+        history = new History(
                 file,
                 new Jobs(Runnable::run, Runnable::run, damage -> {
                     throw damage;
@@ -79,6 +75,7 @@ public final class OfflineHistory implements AutoCloseable {
                 (outline, page, _) -> Arrays.copyOfRange(
                         archive.segment(outline.from(), outline.to()), (int) (page.from() - outline.from()), (int)
                                 (page.to() - outline.from())));
+        return history;
     }
 
     public void sync() {

@@ -1,16 +1,20 @@
 package pay.tessaly.cluster.store;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.base.ShardHistory;
@@ -19,51 +23,101 @@ import pay.tessaly.cluster.host.Disk;
 
 /**
  * The folder of a history's {@linkplain Outline outlines}, each named for the stretch that it covers. They stand for the history from
- * its start on, so one that is missing is damage. Only the shard's worker adds to it, and any thread may read.
+ * its start on, so one that is missing is damage. A name has a suffix until its segment is <b>evicted</b>, which says that two stores
+ * have given that segment back, and all before it. Only the shard's worker changes the folder, and any thread may read.
  */
 final class Outlines {
-    private static final Pattern NAME = Pattern.compile("(\\d{1,18})-(\\d{1,18})");
+    static final String FOLDER = "outlines";
+
+    private static final String UNEVICTED = ".unevicted";
+    private static final Pattern NAME = Pattern.compile("(\\d{1,18})-(\\d{1,18})(\\" + UNEVICTED + ")?");
+
+    /** A page, with the records that it lists. */
+    record Listing(Outline outline, Outline.Page page, List<ShardHistory.Item> items) {
+        ShardHistory.@Nullable Item itemAt(long position) {
+            var wanted = new ShardHistory.Item(position, 0, 0, "", null, null);
+            int index = Collections.binarySearch(items, wanted, Comparator.comparingLong(ShardHistory.Item::position));
+            return index < 0 ? null : items.get(index).fork();
+        }
+    }
+
+    private record Entry(long from, long to, boolean isEvicted) {}
 
     private final Disk disk;
     private final String shardFolder;
-
-    /** By where each starts. */
-    private final NavigableMap<Long, Long> ends = new ConcurrentSkipListMap<>();
-
+    private final NavigableMap<Long, Entry> entries = new ConcurrentSkipListMap<>();
+    private final AtomicLong bytes = new AtomicLong();
     private volatile long end = HistoryFile.START;
+    private volatile long evictedEnd = HistoryFile.START;
 
     Outlines(Disk disk, String shardFolder) {
         this.disk = disk;
         this.shardFolder = shardFolder;
         for (String file : disk.list(folder())) {
-            Matcher stretch = NAME.matcher(file);
-            if (stretch.matches()) {
-                note(Long.parseLong(stretch.group(1)), Long.parseLong(stretch.group(2)));
+            Matcher name = NAME.matcher(file);
+            if (name.matches()) {
+                note(new Entry(Long.parseLong(name.group(1)), Long.parseLong(name.group(2)), name.group(3) == null));
+                bytes.addAndGet(disk.size(folder() + '/' + file));
             }
         }
     }
 
-    private void note(long from, long to) {
-        ends.put(from, to);
-        end = ends.lastEntry().getValue();
+    private void note(Entry entry) {
+        entries.put(entry.from, entry);
+        end = entries.lastEntry().getValue().to;
+        evictedEnd = Math.max(evictedEnd, entry.isEvicted ? entry.to : 0);
     }
 
-    /** The history's own file needn't have anything before this. */
+    /** A segment before this may be absent. */
     long end() {
         return end;
     }
 
-    byte[] make(long from, byte[] records, Predicate<ShardHistory.Item> leaves) {
-        return Outline.make(shardFolder, from, records, leaves);
+    /** One before this may stay absent. */
+    long evictedEnd() {
+        return evictedEnd;
     }
 
-    /** Takes the file of the next one, or of one that is damaged. It is durable on return. */
-    Outline put(byte[] file) {
+    long bytes() {
+        return bytes.get();
+    }
+
+    OutlineDraft draft(Outline.Form form, long digest, long from) {
+        return new OutlineDraft(shardFolder, form, digest, from);
+    }
+
+    /** The file for all of a segment's records. */
+    byte[] make(Outline.Form form, int segmentBytes, long from, byte[] records, Predicate<ShardHistory.Item> leaves) {
+        return draft(form, SegmentDraft.digestOf(from, records, segmentBytes), from)
+                .addAll(records, leaves)
+                .finish();
+    }
+
+    /** Takes the file of the next one, or one in another's place. It is durable on return. */
+    Outline put(byte[] file, boolean isEvicted) {
         Outline outline = requireNonNull(Outline.read(shardFolder, file));
         Invariant.check(outline.from() <= end, "outlines leave no gap");
-        disk.replace(nameOf(outline.from(), outline.to()), file);
-        note(outline.from(), outline.to());
+        Entry entry = entries.getOrDefault(
+                outline.from(), new Entry(outline.from(), outline.to(), isEvicted || outline.to() <= evictedEnd));
+        Invariant.check(entry.to == outline.to(), "every replica cuts a history at the same records");
+        long replacedBytes = disk.size(nameOf(entry));
+        disk.replace(nameOf(entry), file);
+        bytes.addAndGet(file.length - replacedBytes);
+        note(entry);
+        if (isEvicted) {
+            markEvicted(entry.from);
+        }
         return outline;
+    }
+
+    /** It is durable on return. */
+    void markEvicted(long from) {
+        Entry entry = entryAt(from);
+        if (!entry.isEvicted) {
+            var _ = fileAt(from);
+            disk.rename(nameOf(entry), evictedNameOf(entry));
+            note(new Entry(entry.from, entry.to, true));
+        }
     }
 
     /**
@@ -72,66 +126,102 @@ final class Outlines {
      * @throws CorruptException with where it starts, as the other reads here do
      */
     Outline at(long position) {
-        Map.Entry<Long, Long> stretch = stretchAt(position);
-        Outline outline = Outline.read(
-                shardFolder, disk.read(nameOf(stretch.getKey(), stretch.getValue()), 0, Outline.TABLE_BYTES));
-        if (outline == null || outline.from() != stretch.getKey()) {
-            throw damaged(stretch.getKey());
+        Entry entry = entryAt(position);
+        Outline outline = Outline.read(shardFolder, read(entry, 0, Outline.TABLE_BYTES));
+        if (outline == null || outline.from() != entry.from) {
+            throw damaged(entry.from);
         }
         return outline;
     }
 
-    private Map.Entry<Long, Long> stretchAt(long position) {
-        Map.Entry<Long, Long> stretch = ends.floorEntry(position);
-        if (stretch == null || stretch.getValue() <= position) {
-            throw damaged(stretch == null ? HistoryFile.START : stretch.getValue());
+    private Entry entryAt(long position) {
+        Map.Entry<Long, Entry> last = entries.floorEntry(position);
+        if (last == null || last.getValue().to <= position) {
+            throw damaged(last == null ? HistoryFile.START : last.getValue().to);
         }
-        return stretch;
+        return last.getValue();
+    }
+
+    /** The worker may be renaming the file just now. */
+    private byte[] read(Entry entry, int offset, int length) {
+        byte[] read = disk.read(nameOf(entry), offset, length);
+        return read.length > 0 ? read : disk.read(evictedNameOf(entry), offset, length);
+    }
+
+    /** Where the last one starts that starts no later than a position, or else the history. */
+    long startUpTo(long position) {
+        return requireNonNullElse(entries.floorKey(position), HistoryFile.START);
     }
 
     /** Where the one that starts here ends, by its name, or 0 if there is none. */
     long endOf(long from) {
-        return ends.getOrDefault(from, 0L);
+        Entry entry = entries.get(from);
+        return entry == null ? 0 : entry.to;
     }
 
-    /** The whole of the one that has a position, checked. */
+    /** The whole of the one that has a position, checked. For the worker. */
     byte[] fileAt(long position) {
         Outline outline = at(position);
-        byte[] file = disk.read(nameOf(outline.from(), outline.to()));
+        byte[] file = disk.read(nameOf(entryAt(position)));
         if (file == null || !outline.isIntactIn(file)) {
             throw damaged(outline.from());
         }
         return file;
     }
 
-    /** @param elsewhere gives the values that are evicted */
-    List<ShardHistory.Item> itemsOn(
-            Outline outline, Outline.Page page, Function<ShardHistory.Item, Decoder> elsewhere) {
-        byte[] stored = disk.read(nameOf(outline.from(), outline.to()), page.offset(), page.length());
-        List<ShardHistory.Item> items = page.unpack(new Decoder(stored), elsewhere);
-        if (items == null) {
-            throw damaged(outline.from());
+    /**
+     * The page that has a position.
+     *
+     * @param elsewhere gives the values that are evicted
+     */
+    Listing pageAt(long position, Function<ShardHistory.Item, Decoder> elsewhere) {
+        for (Outline outline = at(position); ; ) {
+            Outline.Page page = outline.pagesFrom(position, 0).getFirst();
+            byte[] stored = page.length() == 0 ? new byte[0] : read(entryAt(position), page.offset(), page.length());
+            List<ShardHistory.Item> items = outline.unpack(page, new Decoder(stored), elsewhere);
+            // The worker may have replaced the file between the two reads.
+            Outline now = page.length() == 0 ? outline : at(position);
+            if (!now.equals(outline)) {
+                outline = now;
+            } else if (items == null) {
+                throw damaged(outline.from());
+            } else {
+                return new Listing(outline, page, items);
+            }
         }
-        return items;
     }
 
-    /** Visits the records from a position to the end of its outline, without their values. */
-    void forEachFrom(long position, Consumer<ShardHistory.Item> action) {
-        Outline outline = at(position);
-        for (Outline.Page page : outline.pagesFrom(position, Integer.MAX_VALUE)) {
-            itemsOn(outline, page, _ -> {
-                        throw new IllegalStateException("no value is asked for");
-                    })
-                    .stream()
-                    .filter(item -> item.position() >= position)
-                    .forEach(action);
+    /** All pages of the one that has a position. The values that they lack can't be asked for. For the worker. */
+    List<Listing> pagesAt(long position) {
+        byte[] file = fileAt(position);
+        Outline outline = requireNonNull(Outline.read(shardFolder, file));
+        return outline.pages().stream()
+                .map(page -> new Listing(
+                        outline,
+                        page,
+                        requireNonNull(outline.unpack(page, new Decoder(file, page.offset(), file.length), _ -> {
+                            throw new IllegalStateException("no evicted value is asked for");
+                        }))))
+                .toList();
+    }
+
+    /** Deletes those that an interrupted copy has left, for the reason that {@link SegmentFolder#deleteAfter} gives. Only while nothing reads. */
+    void deleteAfter(long checkpointedEnd) {
+        while (end > checkpointedEnd) {
+            Entry last = entries.pollLastEntry().getValue();
+            bytes.addAndGet(-disk.size(nameOf(last)));
+            disk.delete(nameOf(last));
+            end = entries.isEmpty() ? HistoryFile.START : entries.lastEntry().getValue().to;
         }
+        evictedEnd = Math.min(evictedEnd, end);
     }
 
     void delete() {
         disk.delete(folder());
-        ends.clear();
+        entries.clear();
+        bytes.set(0);
         end = HistoryFile.START;
+        evictedEnd = HistoryFile.START;
     }
 
     private CorruptException damaged(long from) {
@@ -140,10 +230,14 @@ final class Outlines {
     }
 
     private String folder() {
-        return shardFolder + "/outlines";
+        return shardFolder + '/' + FOLDER;
     }
 
-    private String nameOf(long from, long to) {
-        return folder() + '/' + from + '-' + to;
+    private String nameOf(Entry entry) {
+        return evictedNameOf(entry) + (entry.isEvicted ? "" : UNEVICTED);
+    }
+
+    private String evictedNameOf(Entry entry) {
+        return folder() + '/' + entry.from + '-' + entry.to;
     }
 }

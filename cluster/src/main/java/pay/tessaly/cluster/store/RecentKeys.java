@@ -30,7 +30,7 @@ final class RecentKeys {
     void put(String key, long position) {
         long hash = hashing.of(key);
         int at = home(hash);
-        while (isTaken(at) && recordAt(at, key, hash) == null) {
+        while (isTaken(at) && recordAt(at, key, hash, records) == null) {
             at = after(at);
         }
         size += isTaken(at) ? 0 : 1;
@@ -42,16 +42,16 @@ final class RecentKeys {
     }
 
     @Nullable
-    Item find(String key, long hash) {
+    Item find(String key, long hash, KeyHash.Records candidates) {
         Item item = null;
         for (int at = home(hash); item == null && isTaken(at); at = after(at)) {
-            item = recordAt(at, key, hash);
+            item = recordAt(at, key, hash, candidates);
         }
         return item;
     }
 
-    private @Nullable Item recordAt(int at, String key, long hash) {
-        return slots[at] == hash ? hashing.recordOf(key, hash, slots[at + 1], records) : null;
+    private @Nullable Item recordAt(int at, String key, long hash, KeyHash.Records candidates) {
+        return slots[at] == hash ? hashing.recordOf(key, hash, slots[at + 1], candidates) : null;
     }
 
     private boolean isTaken(int at) {

@@ -37,9 +37,11 @@ public final class Scrubber {
 
     /** A pass takes days in a long history, so a node that always began at its start might be restarted before it ever saw the end. */
     void startAnywhere(RandomGenerator random) {
-        SegmentFolder segments = file.get().segments();
-        SegmentId drawn = segments.end() > HistoryFile.START ? segments.at(random.nextLong(segments.end())) : null;
-        checkedUpTo = drawn == null ? HistoryFile.START : drawn.from();
+        HistoryFile history = file.get();
+        long position = random.nextLong(
+                Math.max(history.segments().end(), history.outlines().end()));
+        SegmentId drawn = history.segments().at(position);
+        checkedUpTo = drawn != null ? drawn.from() : history.outlines().startUpTo(position);
     }
 
     /** Checks one more stretch of what is written. The task runs once that leaves no plain checksum. */
@@ -63,18 +65,22 @@ public final class Scrubber {
 
     /** Returns how far it has got. */
     private long check(long from, long upTo) {
-        Outlines outlines = file.get().outlines();
-        if (from >= outlines.end()) {
-            long end = from + file.get().records(from, upTo, STEP_BYTES).length;
-            for (SegmentId sealed = file.get().segments().at(from);
-                    sealed != null && sealed.to() <= end;
-                    sealed = file.get().segments().at(sealed.to())) {
-                file.get().freeIfLeft(sealed);
-            }
-            return end;
+        HistoryFile history = file.get();
+        long limit = upTo;
+        if (from < history.outlines().end()) {
+            var _ = history.outlines().fileAt(from);
+            limit = Math.min(upTo, history.outlines().at(from).to());
         }
-        var _ = outlines.fileAt(from);
-        return outlines.at(from).to();
+        if (history.isAbsent(from)) {
+            return limit;
+        }
+        long end = from + history.records(from, limit, STEP_BYTES).length;
+        for (SegmentId sealed = history.segments().at(from);
+                sealed != null && sealed.to() <= end;
+                sealed = history.segments().at(sealed.to())) {
+            history.freeIfLeft(sealed);
+        }
+        return end;
     }
 
     private boolean addSalts(long upTo) {

@@ -2,7 +2,12 @@ package pay.tessaly.cluster.store;
 
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
+import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.host.CorruptException;
 
 /**
@@ -10,7 +15,7 @@ import pay.tessaly.cluster.host.CorruptException;
  * has yet to seal, or has evicted, is sealed here at the same records, so a later backup finds those segments too.
  */
 public final class SealedCopy {
-    /** A replica. */
+    /** A replica. Several threads may call it at once. */
     public interface Source extends ShardFiles.Source {
         /** Some that start at or after a position, in their order. */
         List<SegmentId> segmentsFrom(long position);
@@ -24,10 +29,15 @@ public final class SealedCopy {
     private final int segmentBytes;
     private final Predicate<String> takeEarlier;
 
-    /** Fetched, and not yet sealed. */
-    private byte[] records = {};
+    private final Queue<SegmentId> listed = new ArrayDeque<>();
+    private final Fetcher unsealed = new Fetcher();
+    private boolean mayListMore = true;
 
-    private long recordsFrom;
+    /** A segment that is no use, such as one that ends beyond this backup, must not be listed again. */
+    private long listedUpTo = HistoryFile.START;
+
+    /** Everything before this has its task. */
+    private long position = HistoryFile.START;
 
     /** @param takeEarlier puts the file of this name from an earlier backup into this one, and says whether it had an intact one */
     public SealedCopy(ShardFiles target, Source source, int logSegmentBytes, Predicate<String> takeEarlier) {
@@ -38,55 +48,90 @@ public final class SealedCopy {
         segmentBytes = SegmentDraft.segmentBytes(logSegmentBytes);
     }
 
-    /** @throws CorruptException if a record's checksum is wrong */
-    public void write(byte[] image, long historyEnd) {
-        ArrayDeque<SegmentId> listed = new ArrayDeque<>();
-        boolean mayListMore = true;
-        // A segment that is no use, such as one that ends beyond this backup, must not be listed again.
-        long listedUpTo = HistoryFile.START;
-        for (long position = HistoryFile.START; position < historyEnd; ) {
+    /**
+     * @param runAll runs one task for each segment, and returns when all have ended. It may run several at once
+     * @throws CorruptException if a record's checksum is wrong
+     */
+    public void write(byte[] image, long historyEnd, Consumer<Stream<Runnable>> runAll) {
+        runAll.accept(Stream.generate(() -> nextTask(historyEnd))
+                .takeWhile(Optional::isPresent)
+                .map(Optional::orElseThrow));
+        target.write(image, historyEnd, source);
+    }
+
+    private Optional<Runnable> nextTask(long historyEnd) {
+        while (position < historyEnd) {
             if (listed.isEmpty() && mayListMore) {
                 mayListMore = listed.addAll(source.segmentsFrom(Math.max(position, listedUpTo)));
             }
             SegmentId next = listed.peek();
-            if (next == null || next.from() > position) {
-                position = seal(position, next == null ? historyEnd : Math.min(next.from(), historyEnd));
-            } else {
-                listedUpTo = listed.remove().to();
-                position = next.from() == position && next.to() <= historyEnd && copy(next) ? next.to() : position;
+            long from = position;
+            if (next == null || next.from() > from) {
+                long upTo = next == null ? historyEnd : Math.min(next.from(), historyEnd);
+                byte[] records = unsealed.reaching(from, Math.min(upTo, SegmentDraft.reach(from, segmentBytes)));
+                position += records.length;
+                return Optional.of(() -> seal(from, records));
+            }
+            listedUpTo = listed.remove().to();
+            if (next.from() == from && next.to() <= historyEnd) {
+                position = next.to();
+                return Optional.of(() -> copy(next));
             }
         }
-        target.write(image, historyEnd, source);
+        return Optional.empty();
     }
 
-    private boolean copy(SegmentId id) {
+    /** One that the replica has evicted, or finds damaged, comes as records. */
+    private void copy(SegmentId id) {
         if (takeEarlier.test(segments.nameOf(id))) {
-            return true;
+            return;
         }
         SegmentPiece.Assembly whole = new SegmentPiece.Assembly();
-        while (!whole.isWhole()) {
-            if (!whole.add(source.piece(id, whole.size()))) {
-                return false;
-            }
+        boolean goesOn = true;
+        while (goesOn && !whole.isWhole()) {
+            goesOn = whole.add(source.piece(id, whole.size()));
         }
-        return SegmentFile.isIntact(id, whole.bytes()) && segments.put(id, List.of(whole.bytes()));
+        if (goesOn && SegmentFile.isIntact(id, whole.bytes())) {
+            save(id, List.of(whole.bytes()));
+        } else {
+            seal(id.from(), new Fetcher().reaching(id.from(), id.to()));
+        }
     }
 
-    /** Returns where the segment ends. */
-    private long seal(long from, long upTo) {
-        long reach = Math.min(upTo, SegmentDraft.reach(from, segmentBytes));
-        SegmentDraft draft = new SegmentDraft(from, SegmentDraft.blockBytes(segmentBytes));
-        while (draft.to() < reach) {
-            if (draft.to() >= recordsFrom + records.length) {
-                recordsFrom = draft.to();
-                records = target.intact(source.recordsFrom(recordsFrom), recordsFrom);
+    private void seal(long from, byte[] records) {
+        var id = new SegmentId(from, from + records.length, SegmentDraft.digestOf(from, records, segmentBytes));
+        if (!takeEarlier.test(segments.nameOf(id))) {
+            SegmentDraft draft = new SegmentDraft(from, SegmentDraft.blockBytes(segmentBytes));
+            draft.add(records, 0, id.to());
+            SegmentDraft.Finished sealed = draft.finish();
+            save(sealed.id(), sealed.parts());
+        }
+    }
+
+    private void save(SegmentId id, List<byte[]> parts) {
+        segments.writeDraft(id, parts);
+        synchronized (this) {
+            segments.publish(id);
+        }
+    }
+
+    /** Reads records in their order, and keeps those that a piece has too many. */
+    private final class Fetcher {
+        private byte[] piece = {};
+        private long pieceFrom;
+
+        /** From a position up to the first that reaches another. */
+        byte[] reaching(long from, long reach) {
+            Encoder records = new Encoder((int) (reach - from) + HistoryFile.STRETCH_BYTES);
+            for (long at = from; at < reach; at = from + records.size()) {
+                if (at >= pieceFrom + piece.length) {
+                    pieceFrom = at;
+                    piece = target.intact(source.recordsFrom(at), at);
+                }
+                int start = (int) (at - pieceFrom);
+                records.raw(piece, start, Frames.boundaryFrom(piece, start, reach - pieceFrom) - start);
             }
-            draft.add(records, (int) (draft.to() - recordsFrom), reach);
+            return records.toBytes();
         }
-        SegmentDraft.Finished sealed = draft.finish();
-        if (!takeEarlier.test(segments.nameOf(sealed.id()))) {
-            segments.put(sealed.id(), sealed.parts());
-        }
-        return sealed.id().to();
     }
 }

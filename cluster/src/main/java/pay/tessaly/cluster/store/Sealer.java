@@ -30,9 +30,9 @@ final class Sealer {
     private final Storage storage;
     private final SealingPace pace;
     private final int segmentBytes;
-    private final long unsealedBytes;
+    private final long usualUnsealedBytes;
 
-    /** Everything before this is sealed or evicted. */
+    /** Everything before this is sealed or outlined. */
     private long sealedUpTo = HistoryFile.START;
 
     private boolean hasTurn;
@@ -45,7 +45,7 @@ final class Sealer {
         turns = storage.sealingTurns();
         int logSegmentBytes = storage.wal().segmentBytes();
         segmentBytes = SegmentDraft.segmentBytes(logSegmentBytes);
-        unsealedBytes = (long) UNSEALED_LOG_SEGMENTS * logSegmentBytes;
+        usualUnsealedBytes = (long) UNSEALED_LOG_SEGMENTS * logSegmentBytes;
         pace = new SealingPace(loop, segmentBytes);
     }
 
@@ -66,6 +66,7 @@ final class Sealer {
             return;
         }
         sealedUpTo = file.get().nextUnsealed(sealedUpTo);
+        long unsealedBytes = Math.min(usualUnsealedBytes, storage.budget().allowedUnsealedBytesEach());
         long from = sealedUpTo;
         long reach = SegmentDraft.reach(from, segmentBytes);
         List<SegmentId> next = segments.from(from, 1);

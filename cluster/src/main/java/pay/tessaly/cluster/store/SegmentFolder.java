@@ -9,6 +9,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -42,6 +43,7 @@ final class SegmentFolder {
     private final NavigableSet<Long> damaged = new ConcurrentSkipListSet<>();
 
     private final Long2ObjectLinkedOpenHashMap<SegmentFile> tables = new Long2ObjectLinkedOpenHashMap<>();
+    private final AtomicLong bytes = new AtomicLong();
     private volatile long end = HistoryFile.START;
 
     /** A restore leaves files in a backup's form, which count only where the records may have plain checksums too. */
@@ -69,6 +71,7 @@ final class SegmentFolder {
         found.sort(Comparator.comparingLong((Entry entry) -> entry.id().from())
                 .thenComparing(entry -> !entry.isRestored()));
         found.forEach(this::note);
+        found.forEach(entry -> bytes.addAndGet(disk.size(nameOf(entry))));
     }
 
     /** The segments of a backup, or of a folder that a restore is making. */
@@ -80,6 +83,10 @@ final class SegmentFolder {
         Entry replaced = entries.put(entry);
         end = Math.max(end, entry.id().to());
         return replaced;
+    }
+
+    long bytes() {
+        return bytes.get();
     }
 
     /** No segment goes beyond this. */
@@ -226,11 +233,12 @@ final class SegmentFolder {
             disk.delete(nameOf(id) + DRAFT);
             return false;
         }
+        bytes.addAndGet(disk.size(nameOf(id) + DRAFT) - disk.size(nameOf(id)));
         disk.rename(nameOf(id) + DRAFT, nameOf(id));
         Entry replaced = note(new Entry(id, false));
         forget(id.from());
         if (replaced != null && !nameOf(replaced).equals(nameOf(id))) {
-            disk.delete(nameOf(replaced));
+            deleteFile(replaced);
         }
         return true;
     }
@@ -271,6 +279,11 @@ final class SegmentFolder {
     private void delete(Entry entry) {
         entries.remove(entry.id().from());
         forget(entry.id().from());
+        deleteFile(entry);
+    }
+
+    private void deleteFile(Entry entry) {
+        bytes.addAndGet(-disk.size(nameOf(entry)));
         disk.delete(nameOf(entry));
     }
 }

@@ -82,7 +82,7 @@ public record ShardFiles(Disk disk, int shard, int assignment) {
             }
             Outlines own = outlines();
             for (Outlines copies = target.outlines(); copies.end() < own.end(); ) {
-                copies.put(own.fileAt(copies.end()));
+                copies.put(own.fileAt(copies.end()), true);
             }
             copySegmentsTo(target.segments());
             target.write(checkpoint.image(), checkpoint.historyEnd(), position -> file.read(position, PIECE_BYTES));

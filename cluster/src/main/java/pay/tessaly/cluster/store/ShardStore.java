@@ -61,8 +61,12 @@ public final class ShardStore {
     private final Scrubber scrubber;
     private final FetchedPages fetched;
     private final ColdTier cold;
+    private final OutlineMaker outliner;
+    private final OutlineExchange outlines;
+    private final HistoryReads reads;
     private final Sealer sealer;
     private final FileCopies copies;
+    private final KeyRepair keys;
     private final List<Runnable> awaitingCheckpoint = new ArrayList<>();
 
     /** Until it is loaded. */
@@ -82,9 +86,11 @@ public final class ShardStore {
     private boolean merging;
     private boolean mayMerge;
     private boolean halted;
+    private boolean lacksKeys;
     private boolean wantsCheckpoint;
 
-    ShardStore(int shard, Storage storage, Loop loop, Custody custody, Jobs jobs, Recovered recovered) {
+    ShardStore(
+            int shard, Storage storage, Loop loop, Custody custody, PeerCopies peers, Jobs jobs, Recovered recovered) {
         this.shard = shard;
         this.storage = storage;
         this.loop = loop;
@@ -97,10 +103,20 @@ public final class ShardStore {
         wantsCheckpoint = recovered.behindDamage();
         log = new ShardLog(shard, wal, loop, state);
         scrubber = new Scrubber(this::file, jobs, storage.damage());
-        fetched = new FetchedPages(shard, custody.loop(), storage.segments());
-        cold = new ColdTier(this::file, jobs, scrubber, fetched);
+        int segmentBytes = SegmentDraft.segmentBytes(wal.segmentBytes());
+        fetched = new FetchedPages(
+                shard,
+                custody.loop(),
+                storage.segments(),
+                peers,
+                () -> file().outlines().evictedEnd());
+        cold = new ColdTier(this::file, jobs, scrubber, fetched, segmentBytes);
+        outliner = new OutlineMaker(this::file, jobs, scrubber, cold, segmentBytes);
+        outlines = new OutlineExchange(this::file, jobs, scrubber);
+        reads = new HistoryReads(this::file, jobs, scrubber, cold);
         sealer = new Sealer(this::file, jobs, scrubber, storage, loop);
         copies = new FileCopies(this::file, jobs, storage.disk());
+        keys = new KeyRepair(this::file, jobs, loop, peers, copies, outliner);
     }
 
     /**
@@ -122,6 +138,7 @@ public final class ShardStore {
                 () -> {
                     open(owner, start.plain());
                     file().segments().deleteAfter(end);
+                    file().outlines().deleteAfter(end);
                     Decoder named = Format.COPY_ID.read(storage.disk(), copyIdFile());
                     copyId = named == null ? 0 : named.count();
                     if (known != null && known.part() == CorruptException.Part.INDEX) {
@@ -147,12 +164,13 @@ public final class ShardStore {
 
     /**
      * A history that is there may be the last copy, so none of it is deleted. Its own file stays, and a peer's records are written over
-     * it. Its segments are set aside, since they would hide those records.
+     * it. Its segments are set aside, since they would hide those records. Outlines would too, and have nothing that is only there.
      */
     private void startEmpty(Owner owner) {
         storage.disk().delete(copyIdFile());
         storage.setAside(shard, "checkpoint");
         storage.setAside(shard, SegmentFolder.NAME);
+        storage.disk().delete(Storage.folderOf(shard) + '/' + Outlines.FOLDER);
         storage.disk().delete(Storage.folderOf(shard) + "/index");
         open(owner, owner.marksFiles() ? new HistoryChecksums.Plain(0, 0) : HistoryChecksums.Plain.ALL);
         file().prepare(HistoryFile.START);
@@ -175,7 +193,16 @@ public final class ShardStore {
                     history = new History(file(), jobs, start.historyEnd(), new PageWaits(loop), fetched);
                     then.accept(image);
                 },
-                damage -> scrubber.awaitRepair(damage, () -> prepare(start, then)));
+                damage -> mend(damage, start, then));
+    }
+
+    private void mend(CorruptException damage, Checkpoint start, Consumer<byte[]> then) {
+        if (damage.part() == CorruptException.Part.KEYS) {
+            lacksKeys = true;
+            keys.start(damage.position(), start.historyEnd(), () -> prepare(start, then));
+        } else {
+            scrubber.awaitRepair(damage, () -> prepare(start, then));
+        }
     }
 
     /** Replaces the log and state with a peer's, whose history has been written here already. */
@@ -239,6 +266,19 @@ public final class ShardStore {
         return cold;
     }
 
+    public OutlineMaker outliner() {
+        return outliner;
+    }
+
+    public OutlineExchange outlines() {
+        return outlines;
+    }
+
+    /** Everything before this is sealed or outlined. */
+    public long sealedUpTo() {
+        return sealer.sealedUpTo();
+    }
+
     /** Runs the task once a checkpoint is saved that has all that is applied now. */
     public void afterCheckpoint(Runnable task) {
         wantsCheckpoint = true;
@@ -273,7 +313,8 @@ public final class ShardStore {
         if (storage.owner().level().atLeast(FeatureLevel.V0_7)) {
             sealer.tick(checkpointedEnd, history().end());
         }
-        storage.unsealed().put(shard, Math.max(0, history().end() - sealer.sealedUpTo()));
+        long unsealedBytes = Math.max(0, history().end() - Math.max(sealer.sealedUpTo(), cold.outlinedEnd()));
+        storage.budget().report(shard, file().sealedBytes() + unsealedBytes, unsealedBytes);
         if (mayMerge && !merging) {
             mergeIndex();
         }
@@ -299,7 +340,7 @@ public final class ShardStore {
      * write-ahead log from being trimmed, and the node's other shards would fill the disk.
      */
     public void tickUnloaded() {
-        if (found != null && (halted || scrubber.isBlocking()) && isCheckpointDue()) {
+        if (found != null && (halted || lacksKeys || scrubber.isBlocking()) && isCheckpointDue()) {
             Checkpoint old = found.checkpoint();
             save(new Snapshot(state.applied, state.appliedMark, old.historyEnd(), old.image()), () -> {}, () -> {});
         }
@@ -374,49 +415,52 @@ public final class ShardStore {
      * @param then given none at or past the end, and null if no intact record starts there
      */
     public void readHistory(long from, int maxBytes, Consumer<byte @Nullable []> then) {
-        long end = history == null ? checkpointedEnd : startCopy();
+        long end = readableEnd();
         if (from < HistoryFile.START || from >= end) {
             then.accept(from == end || (history != null && from > end) ? new byte[0] : null);
-            return;
+        } else {
+            reads.some(from, end, maxBytes, then);
         }
-        if (from < cold.end()) {
-            cold.readRecords(from, Math.min(end, from + maxBytes), then);
-            return;
-        }
-        jobs.attempt(
-                () -> file().recordsIfAny(from, end, maxBytes), found -> then.accept(found.orElse(null)), damage -> {
-                    scrubber.report(damage);
-                    then.accept(null);
-                });
     }
 
-    /** See {@link ColdTier#readOutline}. It too answers before this replica is loaded. */
-    public void readOutline(long position, long to, Consumer<byte @Nullable []> then) {
-        if (stored == null || position < HistoryFile.START || to > (history == null ? checkpointedEnd : startCopy())) {
+    private long readableEnd() {
+        return history == null ? checkpointedEnd : startCopy();
+    }
+
+    /**
+     * The records between two positions, for a peer that lacks them. It fetches nothing, or two replicas might ask each other for ever.
+     *
+     * @param then given null unless this disk has them
+     */
+    public void readAtHand(long from, long to, Consumer<byte @Nullable []> then) {
+        if (from < HistoryFile.START || to <= from || to > readableEnd()) {
             then.accept(null);
         } else {
-            cold.readOutline(position, to, then);
+            reads.atHand(from, to, then);
+        }
+    }
+
+    /** See {@link OutlineExchange#readOne}. It too answers before this replica is loaded. */
+    public void readOutline(long position, long to, Consumer<byte @Nullable []> then) {
+        if (stored == null || position < HistoryFile.START || to > readableEnd()) {
+            then.accept(null);
+        } else {
+            outlines.readOne(position, to, then);
+        }
+    }
+
+    /** See {@link OutlineExchange#read}. */
+    public void readOutlines(long position, long askersEnd, int maxBytes, Consumer<@Nullable List<OutlineCopy>> then) {
+        if (stored == null || position < HistoryFile.START) {
+            then.accept(null);
+        } else {
+            outlines.read(position, askersEnd, checkpointedEnd, maxBytes, then);
         }
     }
 
     /** Up to so many pieces in a row from the start of a record. It leaves out the history's end, and gives none on damage. */
     public void readPieces(long from, int pieceBytes, int count, Consumer<List<byte[]>> then) {
-        long end = history == null ? checkpointedEnd : reclaimed().writtenEnd();
-        jobs.attempt(
-                () -> {
-                    List<byte[]> pieces = new ArrayList<>();
-                    for (long at = from;
-                            pieces.size() < count && at >= cold.end() && at + pieceBytes < end;
-                            at += pieces.getLast().length) {
-                        pieces.add(file().records(at, end, pieceBytes));
-                    }
-                    return pieces;
-                },
-                then,
-                damage -> {
-                    scrubber.report(damage);
-                    then.accept(List.of());
-                });
+        reads.pieces(from, history == null ? checkpointedEnd : reclaimed().writtenEnd(), pieceBytes, count, then);
     }
 
     /**
@@ -425,15 +469,7 @@ public final class ShardStore {
      * @param then given null on damage, which is then repaired
      */
     public void readRecords(long from, long reach, Consumer<byte @Nullable []> then) {
-        if (from < Math.min(reach, cold.end())) {
-            cold.readRecords(from, reach, then);
-            return;
-        }
-        long end = startCopy();
-        jobs.attempt(() -> file().recordsReaching(from, reach, end), then, damage -> {
-            scrubber.report(damage);
-            then.accept(null);
-        });
+        reads.reaching(from, reach, startCopy(), then);
     }
 
     /** Where copying a peer's history can start. */
@@ -463,6 +499,7 @@ public final class ShardStore {
 
     public void close() {
         sealer.endTurn();
+        storage.budget().withdrawOffer(shard);
         jobs.stop(() -> {
             copies.closeLent();
             if (stored != null) {

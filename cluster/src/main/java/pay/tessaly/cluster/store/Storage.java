@@ -54,9 +54,7 @@ public final class Storage {
     /** One for each shard, for good, so that a replica's deletion comes before the next one's creation. */
     private final Map<Integer, ShardWorker> workers = new ConcurrentHashMap<>();
 
-    /** For each shard, as of its last tick. */
-    private final Map<Integer, Long> unsealed = new ConcurrentHashMap<>();
-
+    private final DiskBudget budget;
     private final SyncTurns turns = new SyncTurns();
     private final Semaphore sealingTurns;
     private final LogSummary.Copies summaries;
@@ -71,6 +69,7 @@ public final class Storage {
         this.host = host;
         this.node = node;
         this.view = view;
+        budget = new DiskBudget(view, segmentBytes);
         filters = new FilterMemory(host.disk().spareMemoryBytes());
         sealingTurns = new Semaphore(Math.ceilDiv(host.loops().size(), LOOPS_PER_SEALING));
         summaries = new LogSummary.Copies(host.disk());
@@ -132,12 +131,13 @@ public final class Storage {
     }
 
     /** The store must be loaded before use. It is empty, unless the shard was found on disk. */
-    public ShardStore open(int shard, Loop loop, Custody custody, Consumer<CorruptException> onCorrupt) {
+    public ShardStore open(
+            int shard, Loop loop, Custody custody, PeerCopies peers, Consumer<CorruptException> onCorrupt) {
         requireOwnCluster(foundClusterId);
         Recovered found = recovered.remove(shard);
         Jobs jobs = new Jobs(
                 worker(shard), worker(shard)::executeInTurn, SyncTurns.sliceBytes(wal), custody.loop(), onCorrupt);
-        return new ShardStore(shard, this, loop, custody, jobs, found == null ? Recovered.nothing() : found);
+        return new ShardStore(shard, this, loop, custody, peers, jobs, found == null ? Recovered.nothing() : found);
     }
 
     /**
@@ -176,7 +176,7 @@ public final class Storage {
     void forget(int shard) {
         wal.release(shard);
         lineages.remove(shard);
-        unsealed.remove(shard);
+        budget.forget(shard);
     }
 
     private ShardWorker worker(int shard) {
@@ -232,21 +232,14 @@ public final class Storage {
         return new HistoryFile(disk(), filters, folderOf(shard), checksums, damage, keyHashBits);
     }
 
-    Map<Integer, Long> unsealed() {
-        return unsealed;
-    }
-
-    /** How much of its histories is not compressed yet. For any thread. */
-    public long unsealedBytes() {
-        return unsealed.values().stream().mapToLong(Long::longValue).sum();
+    public DiskBudget budget() {
+        return budget;
     }
 
     /** Whether busy replicas may put their sealing off: see {@link SealingPace}. */
     boolean maySealLater() {
-        return unsealedBytes()
-                < Math.min(
-                        (long) MAX_UNSEALED_LOG_SEGMENTS * wal.segmentBytes(),
-                        disk().freeBytes() / FREE_BYTES_PER_UNSEALED);
+        long roomBytes = Math.min(budget.allowedUnsealedBytes(), disk().freeBytes() / FREE_BYTES_PER_UNSEALED);
+        return budget.unsealedBytes() < Math.min((long) MAX_UNSEALED_LOG_SEGMENTS * wal.segmentBytes(), roomBytes);
     }
 
     Semaphore sealingTurns() {

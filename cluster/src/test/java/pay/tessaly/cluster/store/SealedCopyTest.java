@@ -84,7 +84,10 @@ class SealedCopyTest {
             long end = replica.ends.get(random.nextInt(replica.ends.size()));
 
             new SealedCopy(new ShardFiles(disk, shard), replica, LOG_SEGMENT_BYTES, _ -> false)
-                    .write(new byte[] {1}, end);
+                    .write(
+                            new byte[] {1},
+                            end,
+                            tasks -> tasks.toList().reversed().forEach(Runnable::run));
 
             HistoryFile copy =
                     new HistoryFile(disk, Storage.folderOf(shard), HistoryChecksums.offline(shard), new DamageCounts());

@@ -1,9 +1,10 @@
 package pay.tessaly.engine.metrics;
 
 import java.util.List;
-import java.util.function.LongSupplier;
 import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.cluster.store.DamageCounts;
+import pay.tessaly.cluster.store.DiskBudget;
 import pay.tessaly.cluster.store.FilterMemory;
 import pay.tessaly.engine.json.Json;
 
@@ -13,14 +14,14 @@ public final class StorageMeters {
 
     private final DamageCounts damage;
     private final FilterMemory filters;
-    private final LongSupplier unsealedBytes;
+    private final DiskBudget budget;
 
     // Guarded by this, since every thread that writes to the disk reports here.
     private final Times syncs = new Times();
     private long syncedUs;
 
-    public StorageMeters(Disk disk, DamageCounts damage, FilterMemory filters, LongSupplier unsealedBytes) {
-        this.unsealedBytes = unsealedBytes;
+    public StorageMeters(Disk disk, DamageCounts damage, FilterMemory filters, DiskBudget budget) {
+        this.budget = budget;
         this.filters = filters;
         this.damage = damage;
         disk.timeSyncs(this::onSync);
@@ -39,7 +40,11 @@ public final class StorageMeters {
             readings.add(Metric.STORAGE_DAMAGE, damage.found(part), Json.name(part));
             readings.add(Metric.STORAGE_REPAIRS, damage.repaired(part), Json.name(part));
         }
-        readings.add(Metric.HISTORY_UNSEALED_BYTES, unsealedBytes.getAsLong());
+        readings.add(Metric.HISTORY_UNSEALED_BYTES, budget.unsealedBytes());
+        readings.add(Metric.DISK_USED_BYTES, budget.usedBytes());
+        if (budget.allowedBytes() != Tiering.KEEP_ALL) {
+            readings.add(Metric.DISK_BUDGET_BYTES, budget.allowedBytes());
+        }
         readings.add(Metric.FILTER_BYTES, filters.bytes());
         readings.add(Metric.PADDED_INDEX_KEYS, filters.paddedKeys());
         readings.add(Metric.FILTER_ROOM_BYTES, filters.roomBytes());

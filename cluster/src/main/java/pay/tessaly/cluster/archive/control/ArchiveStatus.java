@@ -22,7 +22,7 @@ import pay.tessaly.cluster.placement.Shard;
  * @param shownStage for a new archive that is about to begin, its first
  * @param lagMs how long the oldest entry has waited for the store, or the store has been silent, or how old the last cut is
  * @param historyLeft the bytes of old history that are still to be uploaded
- * @param evicted the bytes of history of which the leaders have only outlines
+ * @param evicted the bytes of history that the leaders have evicted
  * @param shardsLeft the shards that this stage waits for
  * @param nodesLeft the members that didn't answer, or don't follow this setting yet
  * @param problems by node

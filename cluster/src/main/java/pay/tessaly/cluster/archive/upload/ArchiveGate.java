@@ -122,7 +122,7 @@ public final class ArchiveGate implements Gate {
                             isSettled(),
                             lagMs(),
                             current == null ? 0 : current.historyLeft(),
-                            store.cold().end() - ShardFiles.START));
+                            store.cold().evictedEnd() - ShardFiles.START));
         }
     }
 

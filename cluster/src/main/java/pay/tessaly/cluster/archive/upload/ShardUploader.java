@@ -141,7 +141,7 @@ public final class ShardUploader implements Uploader {
         if (segmentsEnd == UNKNOWN) {
             if (isPlaced()) {
                 busy = true;
-                segments.findEnd(term.store().cold().end(), historyEnd, this::goOnFrom);
+                segments.findEnd(term.store().cold().evictedEnd(), historyEnd, this::goOnFrom);
             }
         } else if (historyEnd >= Segment.limit(segmentsEnd, uplink.setting().segmentBytes())) {
             if (segments.hasRoom()) {
@@ -156,7 +156,7 @@ public final class ShardUploader implements Uploader {
 
     /** This also makes the second copies of what was evicted under another archive, or by release 0.5. */
     private void scrubSpares() {
-        long evictedUpTo = term.store().cold().end();
+        long evictedUpTo = term.store().cold().evictedEnd();
         Tiering.Store store = evictedUpTo == ShardFiles.START
                 ? null
                 : Tiering.spareStore(term.reactor().view().newest());

@@ -41,7 +41,7 @@ public final class Uplink {
      * @param hasBase whether the store has a base of this term as leader, and so the history below it
      * @param isSettled whether its gate has done what the stage asks. A shut gate has once the store has all that left the shard before
      * @param historyLeft the bytes of history that lie in no segment yet
-     * @param evicted the bytes of history of which this replica has only outlines
+     * @param evicted the bytes of history that this replica has evicted
      */
     public record Progress(int shard, boolean hasBase, boolean isSettled, long lagMs, long historyLeft, long evicted) {}
 

@@ -119,7 +119,8 @@ final class Copier implements Copies {
         return copy.manifest.placement().featureLevel().atLeast(FeatureLevel.V0_7);
     }
 
-    private Disk write(Copy copy, Disk other) {
+    /** @param other an earlier backup, whose segments it takes */
+    Disk write(Copy copy, Disk other) {
         Disk disk = MemoryDisk.spare(world.time());
         for (Manifest.Part part : copy.manifest.parts()) {
             String slot = "&slot=" + world.time().random().nextLong(3);
@@ -130,7 +131,7 @@ final class Copier implements Copies {
             byte[] image = requireNonNull(copy.images.get(part.shard()));
             if (isSealed(copy)) {
                 new SealedCopy(files, source, world.shape().logSegmentBytes(), name -> share(name, other, disk))
-                        .write(image, part.taken().historyEnd());
+                        .write(image, part.taken().historyEnd(), tasks -> tasks.forEach(Runnable::run));
             } else {
                 files.write(image, part.taken().historyEnd(), source);
             }

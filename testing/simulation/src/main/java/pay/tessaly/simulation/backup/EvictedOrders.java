@@ -8,7 +8,9 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import pay.tessaly.base.Evicted;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.replica.Inspection;
@@ -34,6 +36,9 @@ final class EvictedOrders {
     /** Longer than a replica keeps what it has fetched. */
     private static final long FORGOTTEN_MS = 11_000;
 
+    /** A record's key lies within these. */
+    private static final int RECORD_START_BYTES = 32;
+
     private final World world;
     private final Timeline time;
     private final Client client;
@@ -49,7 +54,7 @@ final class EvictedOrders {
         time = world.time();
         client = world.client();
         world.gateway().setWeather(Weather.INSTANT);
-        hold("held", order("someone", true));
+        hold("held");
         for (int number = 0; number < COUNT; number++) {
             String id = "old-" + number;
             if (isManual(id)) {
@@ -60,6 +65,10 @@ final class EvictedOrders {
             }
             untouched.put(id, client.get(path(id)));
         }
+    }
+
+    void hold(String id) {
+        hold(id, order("someone", true));
     }
 
     private void hold(String id, String order) {
@@ -78,7 +87,7 @@ final class EvictedOrders {
         }
     }
 
-    /** Whether each is outlined on all of its replicas, and gone from their histories' files. */
+    /** Whether each is gone from the files of all of its replicas. */
     boolean areEvicted() {
         Placement placement = world.placement().orElse(null);
         return placement != null
@@ -91,20 +100,32 @@ final class EvictedOrders {
 
     private static boolean isEvicted(String id, int shard, Machine machine) {
         Inspection replica = machine.inspect(shard);
-        ShardHistory.Item record = replica == null ? null : replica.history().find(id);
-        // A look-up may be answered from memory, and a scan isn't.
-        List<ShardHistory.Item> scanned = new ArrayList<>();
-        return replica != null
-                && record != null
-                && replica.history().scan(record.position(), item -> !scanned.add(item))
-                && scanned.getFirst().local() == null
-                && machine.disk().list("shards/" + shard + "/segments").stream()
-                        .noneMatch(name -> Long.parseLong(name.split("-", -1)[1]) <= record.position())
+        long position = replica == null ? 0 : positionOf(id, replica.history());
+        Disk disk = machine.disk();
+        String folder = "shards/" + shard;
+        return position > 0
+                && disk.list(folder + "/outlines").stream()
+                        .anyMatch(name -> !name.endsWith(".unevicted") && covers(name, position))
+                && disk.list(folder + "/segments").stream().noneMatch(name -> covers(name, position))
                 && !new String(
-                                machine.disk().read("shards/" + shard + "/history", record.position(), (int)
-                                        (record.next() - record.position())),
+                                disk.read(folder + "/history", position, RECORD_START_BYTES),
                                 StandardCharsets.ISO_8859_1)
                         .contains(id);
+    }
+
+    /** Of its last record, or of the start of that one's page, or 0. */
+    private static long positionOf(String id, ShardHistory history) {
+        try {
+            ShardHistory.Item record = history.find(id);
+            return record == null ? 0 : record.position();
+        } catch (Evicted evicted) {
+            return evicted.position();
+        }
+    }
+
+    private static boolean covers(String file, long position) {
+        String[] bounds = file.split("-", -1);
+        return Long.parseLong(bounds[0]) <= position && position < Long.parseLong(bounds[1]);
     }
 
     String anyId() {
@@ -184,6 +205,11 @@ final class EvictedOrders {
         Violation.unless(
                 ids("/v1/events?limit=50", "events", "/data/id").containsAll(untouched.keySet()),
                 "the events of old orders are missing");
+        readOrders();
+    }
+
+    /** Of their own shard alone. */
+    void readOrders() {
         untouched.forEach(
                 (id, shown) -> Violation.unless(client.get(path(id)).equals(shown), "%s is no longer %s", id, shown));
     }

@@ -360,7 +360,7 @@ public final class EvictionStories implements Scenario {
         time.passMs(20_000);
         store.objects().put(name, other);
         time.passMs(40_000);
-        withoutFetching(orders::readAll);
+        withoutFetching(orders::readOrders);
         store.objects().put(name, right);
         mend.run();
         orders.awaitEviction();

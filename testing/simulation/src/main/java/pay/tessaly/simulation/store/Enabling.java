@@ -48,8 +48,15 @@ public final class Enabling implements Scenario {
 
     /** From now on all history leaves the disks as soon as it can. */
     public void keepNothingLocal() {
+        keepLocal(0);
+    }
+
+    public void keepLocal(long budgetBytes) {
         Reply reply = world.client()
-                .await("PUT", PATH + "/keep-local", "{\"bytes\": 0, \"spare_url\": \"" + MemoryStore.SPARE_URL + "\"}");
+                .await(
+                        "PUT",
+                        PATH + "/keep-local",
+                        "{\"bytes\": %d, \"spare_url\": \"%s\"}".formatted(budgetBytes, MemoryStore.SPARE_URL));
         Violation.unless(reply.isSuccess(), "old history may not leave: %s", reply);
     }
 

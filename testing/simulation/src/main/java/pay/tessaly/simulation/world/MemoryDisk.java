@@ -188,6 +188,12 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
+    public long size(String name) {
+        MemoryFile file = files.get(name);
+        return file == null ? 0 : file.size();
+    }
+
+    @Override
     public long identity(String name) {
         return files.containsKey(name) ? identities.getOrDefault(name, 1L) : 0;
     }

@@ -5,15 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfSystemProperty;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.simulation.StoredFiles;
 import pay.tessaly.simulation.restore.ArchiveOperator;
+import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
@@ -51,6 +57,52 @@ class ReleasedClusterTest {
         assertKeysAndEvictionAreKept();
         assertThat(world.store().rangesRead()).isPositive();
         assertGoesOn();
+    }
+
+    /** Each node loses its power again and again, at a drawn step of its disk, until its last outline has the new form. */
+    @ParameterizedTest
+    @MethodSource("releases")
+    void convertsThroughPowerCutsTheOutlinesOf(Path release) throws IOException {
+        StoredFiles stored = open(release);
+        world.store().objects().putAll(stored.in("archive"));
+        stored.startOnDataFolders(world);
+        Map<Machine, Map<String, byte[]>> old = new LinkedHashMap<>();
+        world.machines().forEach(machine -> old.put(machine, outlinesOf(machine)));
+        assertThat(old.values()).noneMatch(Map::isEmpty);
+
+        int cuts = 0;
+        for (Machine machine : world.machines()) {
+            for (int rounds = 0; countUnchanged(machine, old) > 0; rounds++) {
+                assertThat(rounds).as("%s converts", machine).isLessThan(40);
+                long before = countUnchanged(machine, old);
+                assertThat(world.time().passUntil(() -> countUnchanged(machine, old) < before, 120_000))
+                        .isTrue();
+                machine.disk().cutPowerAtStep((int) world.time().between(1, 12));
+                world.time().passUntil(() -> !machine.isUp(), 20_000);
+                machine.cutPower();
+                machine.start();
+                cuts++;
+            }
+        }
+
+        assertThat(cuts).isGreaterThan(2);
+        assertThat(world.time().passUntil(world::isReady, 60_000)).isTrue();
+        assertSameAnswers(stored);
+        assertGoesOn();
+    }
+
+    private static Map<String, byte[]> outlinesOf(Machine machine) {
+        Disk disk = machine.disk();
+        return disk.list("shards").stream()
+                .map(shard -> "shards/" + shard + "/outlines")
+                .flatMap(folder -> disk.list(folder).stream().map(name -> folder + '/' + name))
+                .collect(Collectors.toMap(name -> name, name -> requireNonNull(disk.read(name))));
+    }
+
+    private static long countUnchanged(Machine machine, Map<Machine, Map<String, byte[]>> old) {
+        return requireNonNull(old.get(machine)).entrySet().stream()
+                .filter(file -> Arrays.equals(machine.disk().read(file.getKey()), file.getValue()))
+                .count();
     }
 
     @ParameterizedTest

@@ -42,6 +42,7 @@ class UnenclosedCommandTest {
         EvictedOrders orders = new EvictedOrders(world);
         orders.sellNew(40);
         orders.awaitEviction();
+        orders.rest();
 
         cancels.forEach(Runnable::run);
 

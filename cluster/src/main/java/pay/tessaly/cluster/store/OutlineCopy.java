@@ -1,0 +1,21 @@
+package pay.tessaly.cluster.store;
+
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Encoder;
+
+/**
+ * An {@link Outline}'s file, on its way to a peer.
+ *
+ * @param isEvicted whether the sender has read its segment back from two stores. Otherwise the peer must get the segment too
+ */
+public record OutlineCopy(boolean isEvicted, byte[] file) implements Encodable {
+    @Override
+    public void write(Encoder out) {
+        out.flag(isEvicted).bytes(file);
+    }
+
+    public static OutlineCopy read(Decoder in) {
+        return new OutlineCopy(in.flag(), in.bytes());
+    }
+}

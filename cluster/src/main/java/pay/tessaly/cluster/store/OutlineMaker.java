@@ -1,0 +1,199 @@
+package pay.tessaly.cluster.store;
+
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.ShardHistory.Evictable;
+import pay.tessaly.base.ShardHistory.Item;
+import pay.tessaly.cluster.host.CorruptException;
+
+/** Writes one replica's {@linkplain Outline outlines}. It is used on the replica's loop, and does its work on the shard's worker. */
+public final class OutlineMaker {
+    private static final Logger LOG = LoggerFactory.getLogger(OutlineMaker.class);
+
+    /** An outline under this part of its history takes a block or two of the file system, however few records it keeps. */
+    private static final int LEAST_THINNED_PART = 512;
+
+    /** One is written again only if that leaves no more than this share of it. */
+    private static final double THINNED_SHARE = 0.75;
+
+    private final Supplier<HistoryFile> file;
+    private final Jobs jobs;
+    private final Scrubber scrubber;
+    private final ColdTier cold;
+    private final int segmentBytes;
+
+    OutlineMaker(Supplier<HistoryFile> file, Jobs jobs, Scrubber scrubber, ColdTier cold, int segmentBytes) {
+        this.file = file;
+        this.jobs = jobs;
+        this.scrubber = scrubber;
+        this.cold = cold;
+        this.segmentBytes = segmentBytes;
+    }
+
+    /**
+     * Makes the outline of the next segment. That frees nothing.
+     *
+     * @param reach the position that the segment must reach
+     * @param upTo the end of a record, no earlier than that, up to which the history is sealed
+     * @param then told whether it was made
+     */
+    public void addNext(long reach, long upTo, Evictable rule, Consumer<Boolean> then) {
+        jobs.attempt(
+                () -> {
+                    long from = outlines().end();
+                    byte[] records = from < reach ? file.get().recordsReaching(from, reach, upTo) : new byte[0];
+                    boolean isDue = records.length > 0 && from + records.length <= rule.pinnedFrom();
+                    if (isDue) {
+                        write(thinForm(), from, records, leaving(rule));
+                    }
+                    return isDue;
+                },
+                then,
+                damage -> report(damage, () -> then.accept(false)));
+    }
+
+    /**
+     * Takes out of an outline what it no longer needs: records that a newer rule lets go, and keys that the index has. One of an earlier
+     * release kept other records, so it is made again from its segment's, and stays as it is while those can't be had.
+     *
+     * @param then given where it ends
+     */
+    public void thin(long position, Evictable rule, LongConsumer then) {
+        jobs.attempt(
+                () -> {
+                    Outline outline = outlines().at(position);
+                    if (outline.form() != Outline.Form.OLD && outline.to() <= rule.pinnedFrom()) {
+                        thin(outline, rule);
+                    }
+                    return outline;
+                },
+                outline -> {
+                    Runnable done = () -> then.accept(outline.to());
+                    if (outline.form() == Outline.Form.OLD && outline.to() <= rule.pinnedFrom()) {
+                        remake(outline, thinForm(), () -> leaving(rule), done, _ -> done.run());
+                    } else {
+                        done.run();
+                    }
+                },
+                damage -> report(damage, () -> then.accept(outlines().end())));
+    }
+
+    private void thin(Outline outline, Evictable rule) {
+        int bytes = outline.pages().stream().mapToInt(Outline.Page::length).sum();
+        boolean dropsKeys = outline.form() != thinForm();
+        if (!dropsKeys && bytes <= (outline.to() - outline.from()) / LEAST_THINNED_PART) {
+            return;
+        }
+        OutlineDraft draft = outlines().draft(thinForm(), outline.digest(), outline.from());
+        for (Outlines.Listing listing : outlines().pagesAt(outline.from())) {
+            listing.items().forEach(item -> draft.add(item, leaving(rule)));
+            draft.endPage(listing.page().to(), listing.page().checksum());
+        }
+        byte[] thinned = draft.finish();
+        int tableBytes = outline.pages().getFirst().offset();
+        if (dropsKeys || thinned.length - tableBytes <= THINNED_SHARE * bytes) {
+            outlines().put(thinned, false);
+        }
+    }
+
+    /**
+     * Gives their keys back to the outlines of so many absent segments from a position on, so that an index can be built from them. Each is
+     * fetched for that.
+     *
+     * @param then is run at the end, or after a failure
+     */
+    void restoreKeys(long position, int most, Runnable then) {
+        if (most == 0 || position >= outlines().end()) {
+            then.run();
+            return;
+        }
+        jobs.attempt(
+                () -> outlines().at(position),
+                outline -> {
+                    Runnable next = () -> restoreKeys(outline.to(), most - 1, then);
+                    if (outline.form() != Outline.Form.BARE || file.get().firstAbsent(position) >= outline.to()) {
+                        next.run();
+                        return;
+                    }
+                    remake(outline, Outline.Form.KEYED, () -> unlistedIn(outline), next, why -> {
+                        LOG.warn("an index can't be built without the history from byte {}: {}", position, why);
+                        then.run();
+                    });
+                },
+                damage -> report(damage, then));
+    }
+
+    private Predicate<Item> unlistedIn(Outline outline) {
+        Set<Long> kept = outlines().pagesAt(outline.from()).stream()
+                .map(Outlines.Listing::items)
+                .flatMap(List::stream)
+                .map(Item::position)
+                .collect(Collectors.toSet());
+        return item -> !kept.contains(item.position());
+    }
+
+    private void remake(
+            Outline outline,
+            Outline.Form form,
+            Supplier<Predicate<Item>> leaves,
+            Runnable then,
+            Consumer<String> onFailure) {
+        cold.fetchWhole(
+                outline,
+                records -> jobs.attempt(
+                        () -> write(form, outline.from(), records, leaves.get()),
+                        _ -> then.run(),
+                        damage -> report(damage, () -> onFailure.accept(String.valueOf(damage.getMessage())))),
+                onFailure);
+    }
+
+    /**
+     * A look-up that meets another key's absent record needs a fetch, and in a command that costs a repair. With all bits of the hash that
+     * is never expected to happen. Tests make keys collide all the time, so there they stay.
+     */
+    private Outline.Form thinForm() {
+        return file.get().index().hashing().bits() < Storage.KEY_HASH_BITS ? Outline.Form.KEYED : Outline.Form.BARE;
+    }
+
+    private Outline write(Outline.Form form, long from, byte[] records, Predicate<Item> leaves) {
+        return outlines().put(outlines().make(form, segmentBytes, from, records, leaves), false);
+    }
+
+    private Predicate<Item> leaving(Evictable rule) {
+        KeyIndex index = file.get().index();
+        return item -> rule.test(item, key -> index.hasLater(item, key, this::keyAt));
+    }
+
+    /** For a record that is indexed. It is empty if that has left the disk. */
+    private String keyAt(long position) {
+        HistoryFile history = file.get();
+        if (history.isAbsent(position)) {
+            Item listed =
+                    outlines().pageAt(position, _ -> new Decoder(new byte[0])).itemAt(position);
+            return listed == null ? "" : listed.key();
+        }
+        return history.recordAt(position, history.index().coveredUpTo()).key();
+    }
+
+    /** A rule reads the index too. */
+    private void report(CorruptException damage, Runnable then) {
+        if (damage.part() == CorruptException.Part.HISTORY) {
+            scrubber.report(damage);
+            then.run();
+        } else {
+            jobs.stopReplica(damage);
+        }
+    }
+
+    private Outlines outlines() {
+        return file.get().outlines();
+    }
+}

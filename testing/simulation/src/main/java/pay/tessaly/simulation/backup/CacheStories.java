@@ -1,0 +1,286 @@
+package pay.tessaly.simulation.backup;
+
+import static java.util.Objects.requireNonNull;
+
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import pay.tessaly.base.Evicted;
+import pay.tessaly.base.ShardHistory;
+import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.route.Message;
+import pay.tessaly.simulation.split.Censor;
+import pay.tessaly.simulation.store.Enabling;
+import pay.tessaly.simulation.world.Client;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.MemoryDisk;
+import pay.tessaly.simulation.world.MemoryStore;
+import pay.tessaly.simulation.world.Scenario;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.World;
+
+/** The disk as a cache: what stays within a budget, and what a new replica may do before it has its segments. */
+public final class CacheStories implements Scenario {
+    private static final List<Consumer<CacheStories>> STORIES = List.of(
+            CacheStories::nodesStayWithinTheirBudget,
+            CacheStories::emptyNodeVotesFirst,
+            CacheStories::oldCopyStaysUntilTheNewOneIsWhole,
+            CacheStories::unstoredSegmentsOutliveRebuilds,
+            CacheStories::allIndexesAreLost,
+            CacheStories::secondBackupFetchesNothing,
+            CacheStories::outlinesLetEndedHoldsGo);
+
+    public static final int COUNT = STORIES.size();
+
+    private static final int CHECKOUTS = 1;
+    private static final int LEDGER = 2;
+
+    /** What a node's budget sets aside for its log. */
+    private static final int LOG_SEGMENTS = 18;
+
+    private static final int HISTORY_BUDGET_BYTES = 120_000;
+    private static final long ROOMY_BUDGET_BYTES = 1_000_000_000;
+
+    /** For two rounds of outlining, on nodes that are within their budget. */
+    private static final long ROUNDS_MS = 150_000;
+
+    private final World world;
+    private final Timeline time;
+    private final Client client;
+    private final MemoryStore store;
+    private final Enabling archive;
+    private final EvictedOrders orders;
+
+    public CacheStories(World world) {
+        this.world = world;
+        time = world.time();
+        client = world.client();
+        store = world.store();
+        archive = Enabling.atOnce(world);
+        orders = new EvictedOrders(world);
+    }
+
+    @Override
+    public void inspect() {
+        STORIES.get(Math.floorMod(time.seed(), COUNT)).accept(this);
+    }
+
+    private void nodesStayWithinTheirBudget() {
+        archive.keepLocal((long) LOG_SEGMENTS * world.shape().logSegmentBytes() + HISTORY_BUDGET_BYTES);
+        orders.sellNew(700);
+        orders.awaitEviction();
+        time.passMs(ROUNDS_MS);
+        for (Machine machine : world.machines()) {
+            long sealed = bytesIn(machine, "segments");
+            long all = sealed + bytesIn(machine, "outlines") + bytesIn(machine, "index");
+            Violation.unless(all <= HISTORY_BUDGET_BYTES, "%s keeps %d bytes", machine, all);
+            Violation.unless(sealed > HISTORY_BUDGET_BYTES / 4, "%s keeps only %d bytes of segments", machine, sealed);
+            Violation.unless(
+                    filesOf(machine, LEDGER, "outlines").anyMatch(name -> !isUnevicted(name)),
+                    "%s keeps its whole ledger",
+                    machine);
+        }
+        Runnable mend = store.hangRanges();
+        Promotion.expect(client.await("GET", "/v1/checkouts/new-650", ""), "status", "completed");
+        mend.run();
+        orders.useAll();
+        Violation.unless(new RestoreSteps(world).verify().equals("passed"), "the books don't pass");
+    }
+
+    private long bytesIn(Machine machine, String folder) {
+        return Stream.of(CHECKOUTS, LEDGER)
+                .flatMap(shard -> filesOf(machine, shard, folder))
+                .mapToLong(machine.disk()::size)
+                .sum();
+    }
+
+    /** With a peer down, every commit needs its vote. Then it leads, and has an old order only from its last peer. */
+    private void emptyNodeVotesFirst() {
+        outlineAll();
+        Runnable mendStore = store.hangRanges();
+        Runnable letCopy = withholdSegments();
+        Machine empty = world.machine("n0");
+        rebuild(empty, ReplicaStatus.State.SHORT);
+        Violation.unless(filesOf(empty, CHECKOUTS, "segments").findAny().isEmpty(), "it has old segments");
+
+        world.machine("n1").kill();
+        orders.sellNew(5);
+        world.machine("n1").start();
+        for (int tries = 0; !empty.leads(CHECKOUTS); tries++) {
+            Violation.unless(tries < 30, "it never led");
+            restartLeaderOtherThan(empty);
+        }
+        orders.readOrders();
+
+        letCopy.run();
+        awaitState(empty, ReplicaStatus.State.CURRENT);
+        mendStore.run();
+        orders.useAll();
+    }
+
+    private void restartLeaderOtherThan(Machine spared) {
+        List<Machine> leaders = world.machines().stream()
+                .filter(machine -> machine != spared && machine.leads(CHECKOUTS))
+                .toList();
+        leaders.forEach(Machine::kill);
+        time.passUntil(() -> world.machines().stream().anyMatch(machine -> machine.leads(CHECKOUTS)), 10_000);
+        leaders.forEach(Machine::start);
+        time.passMs(spared.leads(CHECKOUTS) ? 0 : 3000);
+    }
+
+    private void oldCopyStaysUntilTheNewOneIsWhole() {
+        outlineAll();
+        Runnable mendStore = store.hangRanges();
+        Runnable letCopy = withholdSegments();
+        Machine old = world.machine("n0");
+        Machine added = world.addMachine();
+        added.start();
+        time.passMs(3000);
+        client.await("PUT", "/v1/cluster/nodes/n0/drain", "");
+        awaitState(added, ReplicaStatus.State.SHORT);
+        time.passMs(30_000);
+        Violation.unless(filesOf(old, CHECKOUTS, "segments").findAny().isPresent(), "the old copy went too early");
+
+        letCopy.run();
+        orders.await(() -> filesOf(old, CHECKOUTS, "segments").findAny().isEmpty(), "the old copy to go");
+        mendStore.run();
+        orders.useAll();
+    }
+
+    /** Every node is over its budget, and the second store takes nothing. The first then loses all. */
+    private void unstoredSegmentsOutliveRebuilds() {
+        orders.sellNew(40);
+        store.refuseWrites(name -> name.contains("/spare/"));
+        archive.keepNothingLocal();
+        time.passMs(60_000);
+        store.hangRanges();
+        world.machines().forEach(machine -> rebuild(machine, ReplicaStatus.State.CURRENT));
+        orders.rest();
+        orders.readAll();
+    }
+
+    /** One node takes a peer's. With none left, the keys must come from the store. */
+    private void allIndexesAreLost() {
+        evictAll();
+        Runnable mend = store.hangRanges();
+        Machine first = world.machine("n0");
+        loseIndex(first);
+        // Its peers' indexes then go beyond its checkpoint.
+        orders.sellNew(200);
+        first.start();
+        awaitState(first, ReplicaStatus.State.CURRENT);
+        mend.run();
+        orders.useAll();
+
+        world.machines().forEach(this::loseIndex);
+        world.machines().forEach(Machine::start);
+        world.machines().forEach(machine -> awaitState(machine, ReplicaStatus.State.CURRENT));
+        orders.useAll();
+        time.passMs(ROUNDS_MS);
+        Violation.unless(
+                world.machines().stream().noneMatch(machine -> outlinesHave(machine, orders.anyId())),
+                "the outlines keep their keys");
+    }
+
+    private void loseIndex(Machine machine) {
+        machine.kill();
+        machine.disk().delete("shards/" + CHECKOUTS + "/index");
+    }
+
+    private void secondBackupFetchesNothing() {
+        evictAll();
+        Copier copier = new Copier(world);
+        copier.start();
+        orders.await(() -> copier.count() > 0, "a backup");
+        Copier.Copy copy = copier.copies().getFirst();
+        Disk first = copier.write(copy, MemoryDisk.spare(time));
+        long before = store.rangesRead();
+        copier.write(copy, first);
+        Violation.unless(store.rangesRead() == before, "a second backup has fetched evicted history");
+    }
+
+    private void outlinesLetEndedHoldsGo() {
+        List<String> holds =
+                IntStream.range(0, 20).mapToObj(number -> "held-" + number).toList();
+        holds.forEach(orders::hold);
+        evictAll();
+        Machine machine = world.anyMachine();
+        Violation.unless(holds.stream().allMatch(id -> outlinesHave(machine, id)), "an open hold has left");
+        List<String> outlines = filesOf(machine, CHECKOUTS, "outlines").toList();
+        LongSupplier bytes =
+                () -> outlines.stream().mapToLong(machine.disk()::size).sum();
+        long before = bytes.getAsLong();
+        holds.forEach(orders::capture);
+        orders.await(() -> bytes.getAsLong() < before - 20L * holds.size(), "the outlines to let the holds go");
+    }
+
+    /** Whether the machine's outlines know this checkout's record without a fetch. */
+    private boolean outlinesHave(Machine machine, String id) {
+        ShardHistory history = requireNonNull(machine.inspect(CHECKOUTS)).history();
+        return !Evicted.interrupts(() -> history.find(id));
+    }
+
+    private void evictAll() {
+        orders.sellNew(40);
+        archive.keepNothingLocal();
+        orders.awaitEviction();
+        time.passMs(30_000);
+    }
+
+    private void outlineAll() {
+        orders.sellNew(100);
+        archive.keepLocal(ROOMY_BUDGET_BYTES);
+        time.passMs(ROUNDS_MS);
+        for (Machine machine : world.machines()) {
+            List<String> outlines = filesOf(machine, CHECKOUTS, "outlines").toList();
+            Violation.unless(
+                    !outlines.isEmpty() && outlines.stream().allMatch(CacheStories::isUnevicted),
+                    "within its budget, %s has the outlines %s",
+                    machine,
+                    outlines);
+        }
+    }
+
+    /** Peers' answers with a segment's file are lost. */
+    private Runnable withholdSegments() {
+        world.wires()
+                .censorWith((_, _, packet) -> Censor.without(
+                        packet,
+                        message -> message.type() == Message.Type.ANSWER
+                                && new String(message.body().rest(), StandardCharsets.ISO_8859_1).contains("SEGMENT")));
+        return () -> world.wires().censorWith((_, _, packet) -> packet);
+    }
+
+    private void rebuild(Machine machine, ReplicaStatus.State until) {
+        machine.wipe();
+        machine.start();
+        awaitState(machine, until);
+    }
+
+    private void awaitState(Machine machine, ReplicaStatus.State state) {
+        orders.await(
+                () -> stateOf(machine, CHECKOUTS) == state
+                        && (stateOf(machine, LEDGER) == state
+                                || stateOf(machine, LEDGER) == ReplicaStatus.State.CURRENT),
+                machine + " to be " + state);
+    }
+
+    private static ReplicaStatus.State stateOf(Machine machine, int shard) {
+        ReplicaStatus replica = machine.node().view().replicas().get(shard);
+        return replica == null ? ReplicaStatus.State.LOADING : replica.state();
+    }
+
+    private static boolean isUnevicted(String outline) {
+        return outline.endsWith(".unevicted");
+    }
+
+    private static Stream<String> filesOf(Machine machine, int shard, String folder) {
+        String path = "shards/" + shard + '/' + folder;
+        return machine.disk().list(path).stream().map(name -> path + '/' + name);
+    }
+}
