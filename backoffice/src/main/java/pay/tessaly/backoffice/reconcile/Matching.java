@@ -160,6 +160,9 @@ final class Matching {
 
     /** Until rows can be ticked off, only more rows can free a scan that is stuck, and none can while a feed is down. */
     boolean wantsRows(FeedCursor cursor) {
+        if (records.mayHaveOthers()) {
+            return false;
+        }
         return !rows.isFull()
                 || (!canTick()
                         && records.isFull()

@@ -1,5 +1,7 @@
 package pay.tessaly.backoffice.reconcile;
 
+import java.util.PriorityQueue;
+import java.util.Queue;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
@@ -36,6 +38,8 @@ final class WaitingRecords {
         boolean match(Booked operation, long key);
     }
 
+    private record Waiting(long key, long position) {}
+
     private final ShardHistory history;
     private final MatchKeys keys;
     private final Long2LongOpenHashMap positionByKey = new Long2LongOpenHashMap();
@@ -47,6 +51,9 @@ final class WaitingRecords {
     private final Sideline sideline;
     /** What comes next in the scan. */
     private @Nullable RecordOperations decoded;
+
+    /** Those that were loaded after a split, and have yet to be read for their owner. */
+    private final Queue<Waiting> unsorted = new PriorityQueue<>(Comparator.comparingLong(Waiting::position));
 
     private boolean isDecoding;
     private long scanned;
@@ -60,6 +67,9 @@ final class WaitingRecords {
 
     /** Scans a few records. Returns whether more are ready, and not just being decoded. */
     boolean scan(Rows rows) {
+        if (mayHaveOthers()) {
+            return !Evicted.interrupts(this::sortEvicted);
+        }
         if (decoded == null && !isDecoding && canScan() && Evicted.interrupts(this::decodeNext)) {
             isDecoding = false;
             return false;
@@ -207,16 +217,41 @@ final class WaitingRecords {
         for (int left = in.count(); left > 0; left--) {
             long key = in.number();
             long position = scanned - in.number();
-            if (keys.books().ownership().isWhole() || mayBeOwn(position)) {
-                positionByKey.put(key, position);
+            positionByKey.put(key, position);
+            if (!keys.books().ownership().isWhole()) {
+                unsorted.add(new Waiting(key, position));
             }
+        }
+        sortAtHand();
+    }
+
+    /** A leader must start without the store, so it asks for no evicted record yet. */
+    private void sortAtHand() {
+        unsorted.removeIf(waiting -> {
+            ShardHistory.Item record = history.readIfAtHand(waiting.position);
+            return record != null && sort(waiting, record);
+        });
+    }
+
+    /** By scans, which fetch far ahead. */
+    private void sortEvicted() {
+        for (int left = RECORDS_PER_TURN; left > 0 && !unsorted.isEmpty(); left--) {
+            Waiting first = unsorted.element();
+            history.scan(first.position, record -> !sort(first, record));
+            unsorted.remove();
         }
     }
 
-    /** A leader must start without the store. An evicted record that isn't its own is dropped once it has been fetched. */
-    private boolean mayBeOwn(long position) {
-        ShardHistory.Item record = history.readIfAtHand(position);
-        return record == null || Booked.allOf(record).stream().allMatch(this::isOwn);
+    private boolean sort(Waiting waiting, ShardHistory.Item record) {
+        if (!Booked.allOf(record).stream().allMatch(this::isOwn)) {
+            positionByKey.remove(waiting.key);
+        }
+        return true;
+    }
+
+    /** Until it is false, a row might match a record that has gone to a child, and both shards would count it. */
+    boolean mayHaveOthers() {
+        return !unsorted.isEmpty();
     }
 
     /** A parent's progress as its child's. */
@@ -232,7 +267,6 @@ final class WaitingRecords {
 
     /** Writes what a parent has saved as its child's. Of the records that wait, it keeps those that the child has. */
     private static void translate(Decoder saved, CopiedPositions positions, Encoder out) {
-        record Waiting(long key, long position) {}
         long scanned = saved.number();
         long ownScanned = positions.firstFrom(scanned);
         List<Waiting> latestFirst = new ArrayList<>(saved.list(in -> new Waiting(in.number(), scanned - in.number())));

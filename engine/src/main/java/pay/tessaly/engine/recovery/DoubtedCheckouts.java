@@ -132,9 +132,13 @@ final class DoubtedCheckouts {
         return isDoubted;
     }
 
-    /** A finished one is in no doubt, and may be evicted. */
+    /** A finished one is in no doubt, and only such a one can be evicted. */
     private @Nullable Saga findUnfinished(String id) {
-        return shard.isOpen(id) ? shard.find(id) : null;
+        try {
+            return shard.isOpen(id) ? shard.find(id) : null;
+        } catch (Evicted _) {
+            return null;
+        }
     }
 
     Stream<String> ids() {
