@@ -37,7 +37,7 @@ public final class SegmentDamage implements Scenario {
     private void strike() {
         List<String> everywhere = filesOf(world.anyMachine()).stream()
                 .filter(name -> world.machines().stream()
-                        .allMatch(machine -> machine.disk().read(name) != null))
+                        .allMatch(machine -> machine.disk().read(name) != null && isCheckpointed(machine, name)))
                 .toList();
         known.addAll(everywhere);
         for (long left = time.between(1, 6); !everywhere.isEmpty() && left > 0; left--) {
@@ -55,6 +55,14 @@ public final class SegmentDamage implements Scenario {
                 machine.start();
             });
         }
+    }
+
+    /** A file that a copy from a peer has only begun with is no copy yet, since a restart deletes it. The index ends at the checkpoint. */
+    private static boolean isCheckpointed(Machine machine, String name) {
+        long to = Long.parseLong(name.substring(name.lastIndexOf('/') + 1).split("-", -1)[1]);
+        return machine.disk().list(name.replaceAll("segments/.*", "index")).stream()
+                .filter(run -> !run.contains("."))
+                .anyMatch(run -> Long.parseLong(run.split("-", -1)[1]) >= to);
     }
 
     private List<String> filesOf(Machine machine) {
