@@ -3,7 +3,7 @@
 
 # Parked holds.
 plant page-left-unfinished holds saga/DeadlineIndex 'if (2 * next < page.length)' 'if (false)'
-plant deadlines-not-loaded holds saga/DeadlineIndex 'unpaged.addAll(in.list(Deadline::read));' 'in.list(Deadline::read);'
+plant deadlines-not-loaded holds saga/DeadlineIndex 'unpaged.add(each.dueMs, each.position)' '{}'
 plant ended-hold-woken holds saga/ParkedSagas 'history.find(record.key(), position + 1) != null' false
 plant capture-after-expiry holds leader/CheckoutExpiry '!checkout.awaitsShopper()' false
 plant old-holds-not-parked old-holds leader/CheckoutExpiry 'unparked.addAll(orchestrator.undecidedCheckouts());' ''

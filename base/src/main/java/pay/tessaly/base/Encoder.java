@@ -144,7 +144,8 @@ public final class Encoder {
         return cutTo(0);
     }
 
-    Encoder cutTo(int newSize) {
+    /** Drops all from this offset on. */
+public Encoder cutTo(int newSize) {
         size = newSize;
         return this;
     }

@@ -1,5 +1,6 @@
 package pay.tessaly.backoffice.events;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -34,12 +35,23 @@ public final class ReleaseCourier implements Duty {
 
     private static final int MAX_PER_COMMAND = 4000;
 
-    private final Reactor reactor;
+    private static final class Carried {
+final long position;
+final Funds released;
+boolean hasEvent;
+
+Carried(long position, Funds released) {
+this.position = position;
+this.released = released;
+}
+}
+
+private final Reactor reactor;
     private final Leader leader;
     private final UntoldReleases untold;
 
-    /** By number, those that are read and may lack their events. */
-    private final NavigableMap<Long, Funds> carried = new TreeMap<>();
+    /** In order, those that are read and may lack their events. */
+private final ArrayDeque<Carried> carried = new ArrayDeque<>();
 
     private final Set<Integer> busyShards = new HashSet<>();
     private long readUpTo;
@@ -55,46 +67,44 @@ public final class ReleaseCourier implements Duty {
 
     @Override
     public void tick() {
-        long toldUpTo = carried.isEmpty() ? readUpTo : carried.firstKey();
+        carried.removeIf(each -> each.hasEvent);
+long toldUpTo = carried.isEmpty() ? readUpTo : carried.getFirst().position;
         if (toldUpTo > Math.max(proposedUpTo, untold.toldUpTo())) {
             proposedUpTo = toldUpTo;
             leader.propose(UntoldReleases.told(toldUpTo));
         }
         if (carried.size() < MAX_CARRIED) {
             readUpTo = untold.read(
-                    readUpTo, MAX_RECORDS_PER_TICK, (released, position) -> carried.put(position, released));
+                    readUpTo, MAX_RECORDS_PER_TICK, (released, position) -> carried.add(new Carried(position, released)));
         }
         Placement placement = reactor.view().placement();
-        Map<Integer, List<Long>> byShard = new TreeMap<>();
-        carried.forEach((number, released) -> {
-            int shard =
-                    placement.owner(ShardKinds.CHECKOUT, released.checkout()).id();
-            if (!busyShards.contains(shard)) {
-                byShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(number);
-            }
-        });
-        byShard.forEach((shard, numbers) -> send(shard, numbers.subList(0, Math.min(numbers.size(), MAX_PER_COMMAND))));
+        Map<Integer, List<Carried>> byShard = new TreeMap<>();
+for (Carried each : carried) {
+int shard = placement.owner(ShardKinds.CHECKOUT, each.released.checkout()).id();
+if (!busyShards.contains(shard)) {
+byShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(each);
+}
+}
+byShard.forEach((shard, its) -> send(shard, its.subList(0, Math.min(its.size(), MAX_PER_COMMAND))));
     }
 
     /** What isn't taken goes out again at a later tick. */
-    private void send(int shard, List<Long> numbers) {
+    private void send(int shard, List<Carried> batch) {
         busyShards.add(shard);
-        List<Funds> released = numbers.stream().map(carried::get).toList();
+        List<Funds> released = batch.stream().map(each -> each.released).toList();
         // Every release before the first one that is carried has its event.
         Encodable command = reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_7)
                 ? ReleaseEvents.announce(
-                        released, carried.firstEntry().getValue().lastEntryMs())
+                        released, carried.getFirst().released.lastEntryMs())
                 : ReleaseEvents.announce(released);
         leader.gate()
                 .whenArchived(() -> reactor.router().write(shard, command, answer -> {
                     busyShards.remove(shard);
                     if (answer instanceof Answer.Ok ok) {
                         List<Boolean> recorded = Reply.valueOf(ok.body()).list(Decoder::flag);
-                        for (int each = 0; each < numbers.size(); each++) {
-                            if (recorded.get(each)) {
-                                carried.remove(numbers.get(each));
-                            }
-                        }
+                        for (int each = 0; each < batch.size(); each++) {
+batch.get(each).hasEvent = recorded.get(each);
+}
                     }
                 }));
     }

@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.store;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -15,6 +16,9 @@ final class HistoryTail {
 
     private static final int MAX_KEPT_BLOCKS = 32;
 
+/** A busy worker writes several at a time. A block that is made anew may then be kept, and the collector copies it twice. */
+private static final int MAX_SPARES = 8;
+
     record Block(long start, Encoder bytes) {
         long end() {
             return start + bytes.size();
@@ -28,7 +32,7 @@ final class HistoryTail {
     private int writtenBlocks;
     private int keptBlocks;
     private boolean wasWrittenBlockRead;
-    private @Nullable Encoder spare;
+    private final ArrayDeque<Encoder> spares = new ArrayDeque<>();
 
     HistoryTail(long end) {
         filling = new Block(end, new Encoder());
@@ -40,16 +44,19 @@ final class HistoryTail {
     }
 
     void startBlock() {
-        Encoder empty = spare != null ? spare.clear() : new Encoder(Math.min(BLOCK_BYTES, 2 * filling.bytes.size()));
+        Encoder empty = spares.isEmpty() ? new Encoder(Math.min(BLOCK_BYTES, 2 * filling.bytes.size())) : spares.pop().clear();
         filling = new Block(filling.end(), empty);
         blocks.add(filling);
-        spare = null;
+        
     }
 
     /** The file has one more block. */
     void written() {
         for (writtenBlocks++; writtenBlocks > keptBlocks; writtenBlocks--) {
-            spare = blocks.removeFirst().bytes;
+            Encoder free = blocks.removeFirst().bytes;
+if (spares.size() < MAX_SPARES) {
+spares.push(free);
+}
         }
     }
 

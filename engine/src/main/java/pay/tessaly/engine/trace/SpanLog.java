@@ -1,5 +1,7 @@
 package pay.tessaly.engine.trace;
 
+import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Decoder;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -7,10 +9,17 @@ import java.util.List;
 public final class SpanLog {
     public static final int CAPACITY = 32_768;
 
+private static final int SPANS_A_BLOCK = 64;
+
+/** With the one that is being filled. */
+private static final int BLOCKS = CAPACITY / SPANS_A_BLOCK + 1;
+
     /** @param lost how many spans after the reader's position were overwritten before it came for them */
     public record Page(List<Span> spans, long next, long lost) {}
 
-    private final List<Span> ring = new ArrayList<>();
+    /** Spans wait in their binary form, since the collector would otherwise copy four objects for each. */
+private final List<Encoder> ring = new ArrayList<>();
+
     private final long first;
     private long next;
 
@@ -21,26 +30,36 @@ public final class SpanLog {
     }
 
     synchronized void add(Span span) {
-        if (ring.size() < CAPACITY) {
-            ring.add(span);
-        } else {
-            ring.set(slotOf(next), span);
-        }
-        next++;
-    }
+        if (ring.size() == blockOf(next)) {
+ring.add(new Encoder());
+}
+Encoder block = ring.get(blockOf(next));
+span.write(placeInBlock(next) == 0 ? block.clear() : block);
+next++;
+}
 
-    private int slotOf(long number) {
-        return (int) ((number - first) % CAPACITY);
-    }
+private int blockOf(long number) {
+return (int) ((number - first) / SPANS_A_BLOCK % BLOCKS);
+}
+
+private long placeInBlock(long number) {
+return (number - first) % SPANS_A_BLOCK;
+}
 
     /** @param position the {@link Page#next} of the last page, or 0 */
     public synchronized Page from(long position) {
         long wanted = position > next ? first : Math.max(first, position);
-        long oldest = Math.max(wanted, next - ring.size());
+        long oldest = Math.max(wanted, next - CAPACITY);
         List<Span> spans = new ArrayList<>((int) (next - oldest));
-        for (long number = oldest; number < next; number++) {
-            spans.add(ring.get(slotOf(number)));
-        }
+        for (long number = oldest - placeInBlock(oldest); number < next; ) {
+Encoder block = ring.get(blockOf(number));
+for (Decoder in = new Decoder(block.array(), 0, block.size()); in.remaining() > 0; number++) {
+Span span = Span.read(in);
+if (number >= oldest) {
+spans.add(span);
+}
+}
+}
         return new Page(spans, next, oldest - wanted);
     }
 }

@@ -26,14 +26,11 @@ import pay.tessaly.money.ledger.LedgerCommand;
  * starts only when the shared entries are posted, so that no refund overtakes its sale.
  */
 public final class Outbox implements Encodable {
-    /**
-     * An entry waits as bytes, which are fewer objects for the collector and ready to be sent.
-     *
-     * @param waiting the checkout that waits for the entry, if it is at hand. It only saves a look-up
+    /** @param waiting the checkout that waits for the entry, if it is at hand. It only saves a look-up
      */
     record Owed(EntryKind kind, Text encoded, @Nullable Checkout waiting) {
         Entry entry() {
-            return EncodedEntries.decode(encoded);
+            return Entry.read(new Decoder(encoded.bytes(), encoded.from(), encoded.from() + encoded.length()));
         }
 
         String checkout() {
@@ -42,7 +39,7 @@ public final class Outbox implements Encodable {
     }
 
     private static final class Backlog {
-        final ArrayDeque<Owed> entries = new ArrayDeque<>();
+        final EntryQueue entries = new EntryQueue();
         long acknowledged;
 
         /** The entries up to this number are in the parent's stream. */
@@ -61,16 +58,18 @@ public final class Outbox implements Encodable {
     /** Returns the ledger shard that the entry goes to. */
     int add(Entry entry, @Nullable Checkout waiting) {
         int ledgerShard = entry.ledgerShard(queues.size());
-        queues.get(ledgerShard).entries.add(new Owed(entry.kind(), entry.form(), waiting));
+        queues.get(ledgerShard).entries.add(entry, waiting);
         size++;
         return ledgerShard;
     }
 
     void acknowledge(int ledgerShard, long upTo, Consumer<Owed> posted) {
-        for (Backlog queue = queues.get(ledgerShard); queue.acknowledged < upTo; queue.acknowledged++) {
-            size--;
-            posted.accept(queue.entries.remove());
-        }
+        Backlog queue = queues.get(ledgerShard);
+for (; queue.acknowledged < upTo; queue.acknowledged++) {
+size--;
+posted.accept(queue.entries.removeFirst());
+}
+queue.entries.trim();
     }
 
     /** The next entries for a ledger shard, after those that are posted or sent already. There may be none. */
@@ -79,15 +78,9 @@ public final class Outbox implements Encodable {
         long from = Math.max(Math.max(postedUpTo, sentUpTo), queue.acknowledged);
         boolean isShared = Math.max(postedUpTo, queue.acknowledged) < queue.sharedUpTo;
         long room = isShared ? Math.min(maxEntries, queue.sharedUpTo - from) : maxEntries;
-        List<Text> batch = new ArrayList<>();
-        long number = queue.acknowledged;
-        for (Iterator<Owed> each = queue.entries.iterator(); each.hasNext() && batch.size() < room; number++) {
-            Owed owed = each.next();
-            if (number >= from) {
-                batch.add(owed.encoded);
-            }
-        }
-        return new LedgerCommand.Post(isShared ? parentStream : source, postedUpTo, from, new EncodedEntries(batch));
+        int first = (int) Math.min(from - queue.acknowledged, queue.entries.size());
+EncodedEntries batch = queue.entries.copy(first, Math.clamp(first + room, first, queue.entries.size()));
+return new LedgerCommand.Post(isShared ? parentStream : source, postedUpTo, from, batch);
     }
 
     /** @param source this shard's own stream */
@@ -95,7 +88,8 @@ public final class Outbox implements Encodable {
         List<OwedSale> sales = new ArrayList<>();
         for (Backlog queue : queues) {
             long number = queue.acknowledged;
-            for (Owed owed : queue.entries) {
+            for (int index = 0; index < queue.entries.size(); index++) {
+Owed owed = queue.entries.get(index);
                 number++;
                 if (owed.kind == EntryKind.SALE && owed.checkout().equals(checkout)) {
                     int stream = number <= queue.sharedUpTo ? parentStream : source;
@@ -117,8 +111,8 @@ public final class Outbox implements Encodable {
     }
 
     public boolean endsWithEntryOf(int ledgerShard, String checkout) {
-        Owed last = queues.get(ledgerShard).entries.peekLast();
-        return last != null && last.checkout().equals(checkout);
+        EntryQueue entries = queues.get(ledgerShard).entries;
+return entries.size() > 0 && entries.get(entries.size() - 1).checkout().equals(checkout);
     }
 
     public long acknowledged(int ledgerShard) {
@@ -145,8 +139,7 @@ public final class Outbox implements Encodable {
 
     @Override
     public void write(Encoder out) {
-        queues.forEach(queue -> out.number(queue.acknowledged)
-                .list(queue.entries, (owed, to) -> EncodedEntries.write(owed.encoded, to)));
+        queues.forEach(queue -> EncodedEntries.write(queue.entries.copy(0, queue.entries.size()), out.number(queue.acknowledged)));
     }
 
     void load(Decoder in) {

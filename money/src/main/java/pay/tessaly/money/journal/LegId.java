@@ -1,5 +1,6 @@
 package pay.tessaly.money.journal;
 
+import pay.tessaly.base.BigEndian;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.UUID;
@@ -18,11 +19,8 @@ import pay.tessaly.money.saga.Saga;
  */
 public record LegId(String checkout, String seller) implements Encodable {
     private static final int UUID_CHARS = 36;
-    private static final long DASHES = 1 << 8 | 1 << 13 | 1 << 18 | 1 << 23;
-
-    /** Each byte's value as a digit, or -1. */
-    private static final int[] DIGITS =
-            IntStream.range(0, 1 << Byte.SIZE).map("0123456789abcdef"::indexOf).toArray();
+    private static final long EACH_BYTE = 0x0101010101010101L;
+private static final long SIGNS = 0x80 * EACH_BYTE;
 
     /** Keys are stored as UTF-8, so a character holds seven bits. */
     private static final int BITS = 7;
@@ -106,21 +104,36 @@ public record LegId(String checkout, String seller) implements Encodable {
         if (id.length() != UUID_CHARS) {
             return null;
         }
-        long[] halves = new long[2];
-        int wrong = 0;
-        for (int half = 0, at = 0; half < halves.length; half++) {
-            long bits = 0;
-            for (; at < (half + 1) * UUID_CHARS / 2; at++) {
-                int character = id.bytes()[id.from() + at] & 0xFF;
-                if (((DASHES >>> at) & 1) != 0) {
-                    wrong |= character == '-' ? 0 : -1;
-                } else {
-                    wrong |= DIGITS[character];
-                    bits = bits << 4 | DIGITS[character];
-                }
-            }
-            halves[half] = bits;
-        }
-        return wrong < 0 ? null : new UUID(halves[0], halves[1]);
-    }
+        byte[] bytes = id.bytes();
+int at = id.from();
+long first = hexOf(BigEndian.getLong(bytes, at));
+long second = hexOf(twoGroupsAt(bytes, at + 9));
+long third = hexOf(twoGroupsAt(bytes, at + 19));
+long fourth = hexOf(BigEndian.getLong(bytes, at + 28));
+boolean hasDashes = bytes[at + 8] == '-' && bytes[at + 13] == '-' && bytes[at + 18] == '-' && bytes[at + 23] == '-';
+return hasDashes && (first | second | third | fourth) >= 0
+? new UUID(first << Integer.SIZE | second, third << Integer.SIZE | fourth) : null;
+}
+
+/** Four characters from each side of a dash. */
+private static long twoGroupsAt(byte[] bytes, int at) {
+return (long) BigEndian.getInt(bytes, at) << Integer.SIZE | Integer.toUnsignedLong(BigEndian.getInt(bytes, at + Integer.BYTES + 1));
+}
+
+/** The value of eight digits in lower case, or -1. */
+private static long hexOf(long characters) {
+long letters = within(characters, 'a', 'f');
+if ((characters & SIGNS) != 0 || (letters | within(characters, '0', '9')) != SIGNS) {
+return -1;
+}
+long digits = (characters & (0x0F * EACH_BYTE)) + 9 * (letters >>> 7);
+long pairs = (digits | digits >>> 4) & 0x00FF00FF00FF00FFL;
+long fours = (pairs | pairs >>> 8) & 0x0000FFFF0000FFFFL;
+return (fours | fours >>> 16) & 0xFFFFFFFFL;
+}
+
+/** The top bit of each ASCII character that is in the range. */
+private static long within(long characters, char first, char last) {
+return (characters + (0x80 - first) * EACH_BYTE) & ~(characters + (0x7F - last) * EACH_BYTE) & SIGNS;
+}
 }

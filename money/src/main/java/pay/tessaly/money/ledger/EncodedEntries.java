@@ -1,32 +1,31 @@
 package pay.tessaly.money.ledger;
 
 import java.util.AbstractList;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.Text;
 import pay.tessaly.money.journal.Entry;
 
 /** A list of entries that are in their binary form already, and so are passed on without being decoded. */
 public final class EncodedEntries extends AbstractList<Entry> {
-    private final List<Text> encoded;
+    private final int count;
+    private final Decoder unread;
+    private final byte[] forms;
+    private final List<Entry> decoded = new ArrayList<>();
 
-    public EncodedEntries(List<Text> encoded) {
-        this.encoded = encoded;
+    /** @param forms one after the other */
+    public EncodedEntries(int count, byte[] forms) {
+        this.count = count;
+        this.forms = forms;
+        unread = new Decoder(forms);
     }
 
-    public static Entry decode(Text form) {
-        return Entry.read(new Decoder(form.bytes(), form.from(), form.from() + form.length()));
-    }
-
-    public static void write(Text form, Encoder out) {
-        out.raw(form.bytes(), form.from(), form.length());
-    }
-
-    static void write(Collection<Entry> entries, Encoder out) {
+    /** As {@link Encoder#list} would. */
+    public static void write(Collection<Entry> entries, Encoder out) {
         if (entries instanceof EncodedEntries ready) {
-            out.list(ready.encoded, EncodedEntries::write);
+            out.number(ready.count).raw(ready.forms, 0, ready.forms.length);
         } else {
             out.list(entries, Entry::write);
         }
@@ -34,11 +33,14 @@ public final class EncodedEntries extends AbstractList<Entry> {
 
     @Override
     public Entry get(int index) {
-        return decode(encoded.get(index));
+        while (decoded.size() <= index && decoded.size() < count) {
+            decoded.add(Entry.read(unread));
+        }
+        return decoded.get(index);
     }
 
     @Override
     public int size() {
-        return encoded.size();
+        return count;
     }
 }

@@ -63,7 +63,7 @@ public final class DeadlineIndex implements Encodable {
     }
 
     private final ShardHistory history;
-    private final PriorityQueue<Deadline> unpaged = new PriorityQueue<>();
+    private final SortedDeadlines unpaged = new SortedDeadlines();
     private final TreeSet<Cursor> cursors = new TreeSet<>();
 
     /** By position, each page as times and positions in turn. */
@@ -93,30 +93,18 @@ public final class DeadlineIndex implements Encodable {
     }
 
     public void add(long dueMs, long position) {
-        unpaged.add(new Deadline(dueMs, position));
+        unpaged.add(dueMs, position);
         if (unpaged.size() == PAGE_ENTRIES) {
-            List<Deadline> sorted = sorted();
+            
             long page = shortensPages
-                    ? history.append(Stored.SHORT_DEADLINES, ShardHistory.NO_KEY, out -> writeShort(sorted, out))
-                    : history.append(Stored.DEADLINES, ShardHistory.NO_KEY, out -> out.list(sorted, Deadline::write));
-            cursors.add(new Cursor(sorted.getFirst().dueMs, isStrict ? sorted.getFirst().position : 0, page, 0));
+                    ? history.append(Stored.SHORT_DEADLINES, ShardHistory.NO_KEY, unpaged::writeDifferences)
+                    : history.append(Stored.DEADLINES, ShardHistory.NO_KEY, unpaged);
+            cursors.add(new Cursor(unpaged.first().dueMs, isStrict ? unpaged.first().position : 0, page, 0));
             unpaged.clear();
         }
     }
 
-    private List<Deadline> sorted() {
-        return unpaged.stream().sorted().toList();
-    }
-
-    private static void writeShort(List<Deadline> page, Encoder out) {
-        long firstPosition = page.stream().mapToLong(Deadline::position).min().orElseThrow();
-        out.number(page.size()).number(firstPosition);
-        long lastMs = 0;
-        for (Deadline each : page) {
-            out.number(each.dueMs - lastMs).number(each.position - firstPosition);
-            lastMs = each.dueMs;
-        }
-    }
+    
 
     private long[] readPage(long position) {
         ShardHistory.Item item = history.read(position);
@@ -141,7 +129,7 @@ public final class DeadlineIndex implements Encodable {
     /** The earliest deadline, or {@link Long#MAX_VALUE}. */
     public long nextDueMs() {
         return Math.min(
-                unpaged.isEmpty() ? Long.MAX_VALUE : unpaged.element().dueMs,
+                unpaged.isEmpty() ? Long.MAX_VALUE : unpaged.first().dueMs,
                 cursors.isEmpty() ? Long.MAX_VALUE : cursors.first().dueMs);
     }
 
@@ -152,7 +140,7 @@ public final class DeadlineIndex implements Encodable {
             if (!cursors.isEmpty() && cursors.first().dueMs == nextDueMs()) {
                 left -= takeFromPage(cursors.removeFirst(), nowMs, left, action);
             } else {
-                action.accept(unpaged.remove().position);
+                action.accept(unpaged.removeFirst());
                 left--;
             }
         }
@@ -161,14 +149,14 @@ public final class DeadlineIndex implements Encodable {
     /** The earliest, and of those the lowest position. Only if the order is strict. */
     public @Nullable Deadline first() {
         Deadline paged = cursors.isEmpty() ? null : new Deadline(cursors.first().dueMs, cursors.first().position);
-        return paged == null || (!unpaged.isEmpty() && unpaged.element().compareTo(paged) < 0) ? unpaged.peek() : paged;
+        return !unpaged.isEmpty() && (paged == null || unpaged.first().compareTo(paged) < 0) ? unpaged.first() : paged;
     }
 
     /** Removes the {@link #first}, of which there must be one. */
     public Deadline takeFirst() {
         Deadline first = requireNonNull(first());
-        if (first.equals(unpaged.peek())) {
-            unpaged.remove();
+        if (!unpaged.isEmpty() && first.equals(unpaged.first())) {
+unpaged.removeFirst();
         } else {
             takeFromPage(cursors.removeFirst(), first.dueMs, 1, _ -> {});
         }
@@ -191,7 +179,7 @@ public final class DeadlineIndex implements Encodable {
     /** Gives the positions that are left on one of its pages, and none for any other. */
     void forEachOn(long page, LongConsumer action) {
         if (page == NO_PAGE) {
-            unpaged.forEach(deadline -> action.accept(deadline.position));
+            unpaged.positions().forEach(action);
         }
         cursors.stream().filter(cursor -> cursor.page == page).forEach(cursor -> {
             long[] entries = readPage(page);
@@ -204,7 +192,7 @@ public final class DeadlineIndex implements Encodable {
     /** Its highest positions below this one, in descending order. They must have been added in ascending order. */
     Stream<Long> lastBefore(long end, int limit) {
         List<Long> found = new ArrayList<>();
-        unpaged.stream().map(Deadline::position).filter(each -> each < end).forEach(found::add);
+        unpaged.positions().filter(each -> each < end).forEach(found::add);
         // A page follows its own entries, and comes before those of later pages.
         long lastPage = pageAfter(end - 1).orElse(end);
         List<Cursor> newestFirst = cursors.stream()
@@ -223,7 +211,7 @@ public final class DeadlineIndex implements Encodable {
     }
 
     private int takeFromPage(Cursor cursor, long nowMs, int limit, LongConsumer action) {
-        long[] known = cached.remove(cursor.page);
+        long[] known = cached.getAndMoveToLast(cursor.page);
         long[] page = known != null ? known : readPage(cursor.page);
         int next = cursor.taken;
         for (; 2 * next < page.length && next - cursor.taken < limit && page[2 * next] <= nowMs; next++) {
@@ -231,17 +219,22 @@ public final class DeadlineIndex implements Encodable {
         }
         if (2 * next < page.length) {
             cursors.add(new Cursor(page[2 * next], isStrict ? page[2 * next + 1] : 0, cursor.page, next));
-            cached.put(cursor.page, page);
-            if (cached.size() > (isStrict ? CACHED_PAGES_IF_STRICT : CACHED_PAGES)) {
-                cached.removeFirst();
-            }
-        }
+            if (known == null) {
+cached.put(cursor.page, page);
+}
+if (cached.size() > (isStrict ? CACHED_PAGES_IF_STRICT : CACHED_PAGES)) {
+cached.removeFirst();
+}
+} else {
+cached.remove(cursor.page);
+}
         return next - cursor.taken;
     }
 
     @Override
     public void write(Encoder out) {
-        out.list(sorted(), Deadline::write).list(cursors, (cursor, to) -> {
+        unpaged.write(out);
+out.list(cursors, (cursor, to) -> {
             to.number(cursor.dueMs);
             if (isStrict) {
                 to.number(cursor.position);
@@ -251,7 +244,7 @@ public final class DeadlineIndex implements Encodable {
     }
 
     public void load(Decoder in) {
-        unpaged.addAll(in.list(Deadline::read));
+        in.list(Deadline::read).forEach(each -> unpaged.add(each.dueMs, each.position));
         cursors.addAll(
                 in.list(from -> new Cursor(from.number(), isStrict ? from.number() : 0, from.number(), from.count())));
     }
