@@ -74,7 +74,13 @@ public final class TaggedFields {
         return in.skipIf(MARK) ? read(in, lastTag) : NONE;
     }
 
-    public boolean isEmpty() {
+    public static void skipIfAny(Decoder in) {
+if (in.skipIf(MARK)) {
+in.skipText();
+}
+}
+
+public boolean isEmpty() {
         return tags == 0;
     }
 

@@ -48,7 +48,12 @@ public final class ShardMachine implements StateMachine {
     }
 
     @Override
-    public void tick() {
+public void prefetch(Decoder commands) {
+state.prefetch(commands);
+}
+
+@Override
+public void tick() {
         if (state.level().atLeast(FeatureLevel.V0_5)) {
             keyAges.refresh();
         }
