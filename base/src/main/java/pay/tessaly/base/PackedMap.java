@@ -25,13 +25,6 @@ public final class PackedMap {
     private static final int HEADER_BYTES = 2 * Integer.BYTES;
 
     private static final int DEAD = 0;
-private static final int USUAL_RECORD_BYTES = 448;
-private static final int CACHE_LINE_BYTES = 64;
-
-/** Only keeps the compiler from dropping the reads of {@link #prefetch}. */
-@SuppressWarnings("UnusedVariable")
-private long prefetched;
-
 
     /** Each is 0, or has a hash above an offset. A key is in the first slot from its home on, with no free one between. */
     private long[] slots = new long[MIN_SLOTS];
@@ -106,39 +99,7 @@ private long prefetched;
         return true;
     }
 
-    /**
- * Brings these keys' slots and records into the processor's cache. One look-up is three misses in a row, and here each of them is made for all
- * the keys at once, so they overlap.
- */
-public void prefetch(List<Text> keys) {
-int[] hashes = new int[keys.size()];
-Arrays.setAll(hashes, each -> hashOf(keys.get(each)));
-long sum = 0;
-for (int hash : hashes) {
-sum += slots[homeOf(hash)];
-}
-int[] offsets = new int[hashes.length];
-for (int each = 0; each < hashes.length; each++) {
-int slot = homeOf(hashes[each]);
-while (slots[slot] != 0 && (int) (slots[slot] >> Integer.SIZE) != hashes[each]) {
-slot = (slot + 1) & (slots.length - 1);
-}
-offsets[each] = (int) slots[slot];
-}
-byte[] bytes = arena.array();
-for (int offset : offsets) {
-for (int line = 0; line < USUAL_RECORD_BYTES; line += CACHE_LINE_BYTES) {
-sum += bytes[Math.min(offset + line, bytes.length - 1)];
-}
-}
-prefetched = sum;
-}
-
-private static int hashOf(Text key) {
-return (int) ByteHash.of(key, 0) | 1;
-}
-
-public int size() {
+    public int size() {
         return size;
     }
 
@@ -147,7 +108,7 @@ public int size() {
         if (key != lastKey) {
             lastKey = key;
             lastText = Text.of(key);
-            lastHash = hashOf(lastText);
+            lastHash = (int) ByteHash.of(lastText, 0) | 1;
             int slot = homeOf(lastHash);
             while (slots[slot] != 0 && !hasLastKey(slots[slot])) {
                 slot = (slot + 1) & (slots.length - 1);

@@ -74,13 +74,7 @@ public final class TaggedFields {
         return in.skipIf(MARK) ? read(in, lastTag) : NONE;
     }
 
-    public static void skipIfAny(Decoder in) {
-if (in.skipIf(MARK)) {
-in.skipText();
-}
-}
-
-public boolean isEmpty() {
+    public boolean isEmpty() {
         return tags == 0;
     }
 

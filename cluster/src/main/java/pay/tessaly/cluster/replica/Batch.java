@@ -18,10 +18,7 @@ public final class Batch {
     /** A shard commits one batch a round, so this is its ceiling on a busy node, whose rounds can take 100 ms. */
     private static final int FULL_BYTES = 1 << 20;
 
-    /** More would leave the cache again before their turn. */
-private static final int PREFETCHED_COMMANDS = 48;
-
-final long startedMs;
+    final long startedMs;
     private final Encoder commands;
     private final List<@Nullable Consumer<Answer>> replies = new ArrayList<>();
 
@@ -78,23 +75,12 @@ final long startedMs;
         }
     }
 
-    private static Decoder next(Decoder commands) {
-Decoder end = commands.fork();
-for (int left = PREFETCHED_COMMANDS; left > 0 && end.remaining() > 0; left--) {
-end.skipText();
-}
-return commands.take(commands.remaining() - end.remaining());
-}
-
-private static void applyEach(byte[] sealed, StateMachine stateMachine, @Nullable Batch own) {
+    private static void applyEach(byte[] sealed, StateMachine stateMachine, @Nullable Batch own) {
         Decoder in = new Decoder(sealed);
         long timeMs = in.number();
         Encoder result = new Encoder();
         for (int i = 0; in.remaining() > 0; i++) {
-            if (i % PREFETCHED_COMMANDS == 0) {
-stateMachine.prefetch(next(in.fork()));
-}
-Consumer<Answer> reply = own == null ? null : own.replies.get(i);
+            Consumer<Answer> reply = own == null ? null : own.replies.get(i);
             stateMachine.apply(in.nested(), timeMs, reply == null ? null : result.clear());
             if (own != null && reply != null) {
                 own.replies.set(i, null);

@@ -23,9 +23,6 @@ public interface StateMachine extends Encodable {
 
     void load(Decoder image);
 
-/** These commands come next, each behind its length. It may bring what they need into the processor's cache, and changes nothing. */
-default void prefetch(Decoder commands) {}
-
     /** So that a quiet shard pays little for what its ticks do. */
     int ENTRIES_A_TICK = 32;
 

@@ -48,12 +48,7 @@ public final class ShardMachine implements StateMachine {
     }
 
     @Override
-public void prefetch(Decoder commands) {
-state.prefetch(commands);
-}
-
-@Override
-public void tick() {
+    public void tick() {
         if (state.level().atLeast(FeatureLevel.V0_5)) {
             keyAges.refresh();
         }

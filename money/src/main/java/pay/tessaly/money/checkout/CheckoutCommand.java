@@ -541,17 +541,7 @@ public sealed interface CheckoutCommand extends Command {
     }
 
     /** Fails on all that is malformed, so that applying it can't. */
-    /** The checkout of a committed command, if that is one of the three that each has and in its plainest form. Otherwise it is empty. */
-static Text usualSubjectOf(Decoder in) {
-if (in.skipIf(START)) {
-TaggedFields.skipIfAny(in);
-return in.slice();
-}
-boolean isNext = in.skipIf(CAPTURED) || (in.skipIf(SETTLE) && in.skipIf(OperationRef.Kind.AUTHORIZATION.ordinal()));
-return isNext ? in.slice() : Text.EMPTY;
-}
-
-static CheckoutCommand read(Decoder in) {
+    static CheckoutCommand read(Decoder in) {
         int tag = in.count();
         return switch (tag) {
             case SETTLE -> new Settle(Outcome.read(in));

@@ -91,12 +91,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
         return reply instanceof Checkout checkout ? shown(checkout) : reply;
     }
 
-    @Override
-public void prefetch(Decoder commands) {
-checkouts.prefetch(commands, CheckoutCommand::usualSubjectOf);
-}
-
-private Reply apply(CheckoutCommand command, Context context) {
+    private Reply apply(CheckoutCommand command, Context context) {
         long nowMs = context.nowMs();
         return switch (command) {
             case CheckoutCommand.Submit asked -> submit(asked, false, context);

@@ -22,9 +22,6 @@ public interface Part extends Encodable {
     /** What becomes of it when a checkout shard gives half of its ids to a child. */
     Splitting splitting();
 
-/** Only a hint: these commands of any part come next, each behind its length. */
-default void prefetch(Decoder commands) {}
-
     /**
      * The shard's level has risen, between two commands. For an image of that level it is called on the empty part, before
      * {@link #load}. Only a part whose rules or forms differ by level needs it.

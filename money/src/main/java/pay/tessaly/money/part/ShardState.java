@@ -65,12 +65,7 @@ public final class ShardState implements Encodable {
         return reply;
     }
 
-    /** Only the sagas' commands are many. */
-public void prefetch(Decoder commands) {
-requireNonNull(byTag.get(PartTag.SAGAS)).prefetch(commands);
-}
-
-/** What has no name was done by the cluster itself, as a run's payouts are. */
+    /** What has no name was done by the cluster itself, as a run's payouts are. */
     private void audit(Act act, long nowMs) {
         if (level.atLeast(PartTag.AUDIT.since()) && !act.requester().key().isEmpty()) {
             ((AuditLog) requireNonNull(byTag.get(PartTag.AUDIT))).add(act, nowMs);

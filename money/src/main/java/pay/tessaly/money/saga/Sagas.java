@@ -1,8 +1,5 @@
 package pay.tessaly.money.saga;
 
-import java.util.function.Function;
-import java.util.ArrayList;
-import pay.tessaly.base.Text;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -100,18 +97,7 @@ public final class Sagas<S extends Saga> implements Encodable {
         return bytes == null ? active.get(key) : reader.apply(key, bytes);
     }
 
-    /** @param subjects gives the key that a command will look up, or an empty one */
-public void prefetch(Decoder commands, Function<Decoder, Text> subjects) {
-if (packed.size() > 0) {
-List<Text> keys = new ArrayList<>();
-while (commands.remaining() > 0) {
-keys.add(subjects.apply(commands.nested()));
-}
-packed.prefetch(keys);
-}
-}
-
-/** Null unless it is idle. It unpacks nothing, and reads the history only if something is parked. */
+    /** Null unless it is idle. It unpacks nothing, and reads the history only if something is parked. */
     public @Nullable S findIdle(String key) {
         S saga = isInMemory(key) || !parked.contains(key) ? active.get(key) : find(key);
         return saga != null && saga.isIdle() ? saga : null;
