@@ -145,7 +145,7 @@ public final class Encoder {
     }
 
     /** Drops all from this offset on. */
-public Encoder cutTo(int newSize) {
+    public Encoder cutTo(int newSize) {
         size = newSize;
         return this;
     }

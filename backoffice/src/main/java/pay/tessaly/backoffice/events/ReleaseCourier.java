@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -36,22 +35,22 @@ public final class ReleaseCourier implements Duty {
     private static final int MAX_PER_COMMAND = 4000;
 
     private static final class Carried {
-final long position;
-final Funds released;
-boolean hasEvent;
+        final long position;
+        final Funds released;
+        boolean hasEvent;
 
-Carried(long position, Funds released) {
-this.position = position;
-this.released = released;
-}
-}
+        Carried(long position, Funds released) {
+            this.position = position;
+            this.released = released;
+        }
+    }
 
-private final Reactor reactor;
+    private final Reactor reactor;
     private final Leader leader;
     private final UntoldReleases untold;
 
     /** In order, those that are read and may lack their events. */
-private final ArrayDeque<Carried> carried = new ArrayDeque<>();
+    private final ArrayDeque<Carried> carried = new ArrayDeque<>();
 
     private final Set<Integer> busyShards = new HashSet<>();
     private long readUpTo;
@@ -68,24 +67,28 @@ private final ArrayDeque<Carried> carried = new ArrayDeque<>();
     @Override
     public void tick() {
         carried.removeIf(each -> each.hasEvent);
-long toldUpTo = carried.isEmpty() ? readUpTo : carried.getFirst().position;
+        long toldUpTo = carried.isEmpty() ? readUpTo : carried.getFirst().position;
         if (toldUpTo > Math.max(proposedUpTo, untold.toldUpTo())) {
             proposedUpTo = toldUpTo;
             leader.propose(UntoldReleases.told(toldUpTo));
         }
         if (carried.size() < MAX_CARRIED) {
             readUpTo = untold.read(
-                    readUpTo, MAX_RECORDS_PER_TICK, (released, position) -> carried.add(new Carried(position, released)));
+                    readUpTo,
+                    MAX_RECORDS_PER_TICK,
+                    (released, position) -> carried.add(new Carried(position, released)));
         }
         Placement placement = reactor.view().placement();
         Map<Integer, List<Carried>> byShard = new TreeMap<>();
-for (Carried each : carried) {
-int shard = placement.owner(ShardKinds.CHECKOUT, each.released.checkout()).id();
-if (!busyShards.contains(shard)) {
-byShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(each);
-}
-}
-byShard.forEach((shard, its) -> send(shard, its.subList(0, Math.min(its.size(), MAX_PER_COMMAND))));
+        for (Carried each : carried) {
+            int shard = placement
+                    .owner(ShardKinds.CHECKOUT, each.released.checkout())
+                    .id();
+            if (!busyShards.contains(shard)) {
+                byShard.computeIfAbsent(shard, _ -> new ArrayList<>()).add(each);
+            }
+        }
+        byShard.forEach((shard, its) -> send(shard, its.subList(0, Math.min(its.size(), MAX_PER_COMMAND))));
     }
 
     /** What isn't taken goes out again at a later tick. */
@@ -94,8 +97,7 @@ byShard.forEach((shard, its) -> send(shard, its.subList(0, Math.min(its.size(), 
         List<Funds> released = batch.stream().map(each -> each.released).toList();
         // Every release before the first one that is carried has its event.
         Encodable command = reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_7)
-                ? ReleaseEvents.announce(
-                        released, carried.getFirst().released.lastEntryMs())
+                ? ReleaseEvents.announce(released, carried.getFirst().released.lastEntryMs())
                 : ReleaseEvents.announce(released);
         leader.gate()
                 .whenArchived(() -> reactor.router().write(shard, command, answer -> {
@@ -103,8 +105,8 @@ byShard.forEach((shard, its) -> send(shard, its.subList(0, Math.min(its.size(), 
                     if (answer instanceof Answer.Ok ok) {
                         List<Boolean> recorded = Reply.valueOf(ok.body()).list(Decoder::flag);
                         for (int each = 0; each < batch.size(); each++) {
-batch.get(each).hasEvent = recorded.get(each);
-}
+                            batch.get(each).hasEvent = recorded.get(each);
+                        }
                     }
                 }));
     }

@@ -16,8 +16,8 @@ final class HistoryTail {
 
     private static final int MAX_KEPT_BLOCKS = 32;
 
-/** A busy worker writes several at a time. A block that is made anew may then be kept, and the collector copies it twice. */
-private static final int MAX_SPARES = 8;
+    /** A busy worker writes several at a time. A block that is made anew may then be kept, and the collector copies it twice. */
+    private static final int MAX_SPARES = 8;
 
     record Block(long start, Encoder bytes) {
         long end() {
@@ -44,19 +44,20 @@ private static final int MAX_SPARES = 8;
     }
 
     void startBlock() {
-        Encoder empty = spares.isEmpty() ? new Encoder(Math.min(BLOCK_BYTES, 2 * filling.bytes.size())) : spares.pop().clear();
+        Encoder empty = spares.isEmpty()
+                ? new Encoder(Math.min(BLOCK_BYTES, 2 * filling.bytes.size()))
+                : spares.pop().clear();
         filling = new Block(filling.end(), empty);
         blocks.add(filling);
-        
     }
 
     /** The file has one more block. */
     void written() {
         for (writtenBlocks++; writtenBlocks > keptBlocks; writtenBlocks--) {
             Encoder free = blocks.removeFirst().bytes;
-if (spares.size() < MAX_SPARES) {
-spares.push(free);
-}
+            if (spares.size() < MAX_SPARES) {
+                spares.push(free);
+            }
         }
     }
 

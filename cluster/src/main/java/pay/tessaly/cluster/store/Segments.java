@@ -22,9 +22,9 @@ final class Segments {
     private static final String FOLDER = "log";
     private static final Pattern NUMBER = Pattern.compile("0|[1-9][0-9]{0,8}");
     private static final int OFFSET_BITS = 32;
-    
-/** Shards checkpoint after up to so many, and may free them all at once. Each that is deleted comes back as a file that grows. */
-private static final int MAX_SPARE = 14;
+
+    /** Shards checkpoint after up to so many, and may free them all at once. Each that is deleted comes back as a file that grows. */
+    private static final int MAX_SPARE = 14;
 
     private static final int PAGE_BYTES = 4096;
     private static final int MAX_PADDING_BYTES = 16 * PAGE_BYTES;

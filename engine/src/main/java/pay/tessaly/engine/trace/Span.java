@@ -1,8 +1,9 @@
 package pay.tessaly.engine.trace;
 
 import java.util.List;
-import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
+
 /**
  * One finished piece of a traced request's work. Its times are on the node's steady clock.
  *
@@ -24,16 +25,30 @@ public record Span(
         CLIENT,
         INTERNAL;
 
-private static final List<Kind> ALL = List.of(values());
-}
+        private static final List<Kind> ALL = List.of(values());
+    }
 
-/** This form is only ever in memory. */
-void write(Encoder out) {
-context.write(out);
-out.fixed64(parentId).choice(kind).text(name).number(startUs).number(endUs).text(checkout).number(status);
-}
+    /** This form is only ever in memory. */
+    void write(Encoder out) {
+        context.write(out);
+        out.fixed64(parentId)
+                .choice(kind)
+                .text(name)
+                .number(startUs)
+                .number(endUs)
+                .text(checkout)
+                .number(status);
+    }
 
-static Span read(Decoder in) {
-return new Span(SpanContext.read(in), in.fixed64(), in.choice(Kind.ALL), in.text(), in.number(), in.number(), in.text(), in.count());
-}
+    static Span read(Decoder in) {
+        return new Span(
+                SpanContext.read(in),
+                in.fixed64(),
+                in.choice(Kind.ALL),
+                in.text(),
+                in.number(),
+                in.number(),
+                in.text(),
+                in.count());
+    }
 }

@@ -1,24 +1,24 @@
 package pay.tessaly.engine.trace;
 
-import pay.tessaly.base.Encoder;
-import pay.tessaly.base.Decoder;
 import java.util.ArrayList;
 import java.util.List;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
 
 /** A node's newest spans, numbered in order. Each reader keeps its own position, so a slow one loses spans and delays nobody. */
 public final class SpanLog {
     public static final int CAPACITY = 32_768;
 
-private static final int SPANS_A_BLOCK = 64;
+    private static final int SPANS_A_BLOCK = 64;
 
-/** With the one that is being filled. */
-private static final int BLOCKS = CAPACITY / SPANS_A_BLOCK + 1;
+    /** With the one that is being filled. */
+    private static final int BLOCKS = CAPACITY / SPANS_A_BLOCK + 1;
 
     /** @param lost how many spans after the reader's position were overwritten before it came for them */
     public record Page(List<Span> spans, long next, long lost) {}
 
     /** Spans wait in their binary form, since the collector would otherwise copy four objects for each. */
-private final List<Encoder> ring = new ArrayList<>();
+    private final List<Encoder> ring = new ArrayList<>();
 
     private final long first;
     private long next;
@@ -31,20 +31,20 @@ private final List<Encoder> ring = new ArrayList<>();
 
     synchronized void add(Span span) {
         if (ring.size() == blockOf(next)) {
-ring.add(new Encoder());
-}
-Encoder block = ring.get(blockOf(next));
-span.write(placeInBlock(next) == 0 ? block.clear() : block);
-next++;
-}
+            ring.add(new Encoder());
+        }
+        Encoder block = ring.get(blockOf(next));
+        span.write(placeInBlock(next) == 0 ? block.clear() : block);
+        next++;
+    }
 
-private int blockOf(long number) {
-return (int) ((number - first) / SPANS_A_BLOCK % BLOCKS);
-}
+    private int blockOf(long number) {
+        return (int) ((number - first) / SPANS_A_BLOCK % BLOCKS);
+    }
 
-private long placeInBlock(long number) {
-return (number - first) % SPANS_A_BLOCK;
-}
+    private long placeInBlock(long number) {
+        return (number - first) % SPANS_A_BLOCK;
+    }
 
     /** @param position the {@link Page#next} of the last page, or 0 */
     public synchronized Page from(long position) {
@@ -52,14 +52,14 @@ return (number - first) % SPANS_A_BLOCK;
         long oldest = Math.max(wanted, next - CAPACITY);
         List<Span> spans = new ArrayList<>((int) (next - oldest));
         for (long number = oldest - placeInBlock(oldest); number < next; ) {
-Encoder block = ring.get(blockOf(number));
-for (Decoder in = new Decoder(block.array(), 0, block.size()); in.remaining() > 0; number++) {
-Span span = Span.read(in);
-if (number >= oldest) {
-spans.add(span);
-}
-}
-}
+            Encoder block = ring.get(blockOf(number));
+            for (Decoder in = new Decoder(block.array(), 0, block.size()); in.remaining() > 0; number++) {
+                Span span = Span.read(in);
+                if (number >= oldest) {
+                    spans.add(span);
+                }
+            }
+        }
         return new Page(spans, next, oldest - wanted);
     }
 }

@@ -70,7 +70,8 @@ final class EntryQueue {
         int freed = starts.getInt(removed);
         byte[] old = forms.array();
         int leftBytes = forms.size() - freed;
-        forms = (old.length > Math.max(KEPT_BYTES, 8L * leftBytes) ? new Encoder() : forms.clear()).raw(old, freed, leftBytes);
+        forms = (old.length > Math.max(KEPT_BYTES, 8L * leftBytes) ? new Encoder() : forms.clear())
+                .raw(old, freed, leftBytes);
         starts.removeElements(0, removed);
         for (int at = 0; at < starts.size(); at++) {
             starts.set(at, starts.getInt(at) - freed);

@@ -1,8 +1,6 @@
 package pay.tessaly.money.checkout;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -65,11 +63,11 @@ public final class Outbox implements Encodable {
 
     void acknowledge(int ledgerShard, long upTo, Consumer<Owed> posted) {
         Backlog queue = queues.get(ledgerShard);
-for (; queue.acknowledged < upTo; queue.acknowledged++) {
-size--;
-posted.accept(queue.entries.removeFirst());
-}
-queue.entries.trim();
+        for (; queue.acknowledged < upTo; queue.acknowledged++) {
+            size--;
+            posted.accept(queue.entries.removeFirst());
+        }
+        queue.entries.trim();
     }
 
     /** The next entries for a ledger shard, after those that are posted or sent already. There may be none. */
@@ -79,8 +77,8 @@ queue.entries.trim();
         boolean isShared = Math.max(postedUpTo, queue.acknowledged) < queue.sharedUpTo;
         long room = isShared ? Math.min(maxEntries, queue.sharedUpTo - from) : maxEntries;
         int first = (int) Math.min(from - queue.acknowledged, queue.entries.size());
-EncodedEntries batch = queue.entries.copy(first, Math.clamp(first + room, first, queue.entries.size()));
-return new LedgerCommand.Post(isShared ? parentStream : source, postedUpTo, from, batch);
+        EncodedEntries batch = queue.entries.copy(first, Math.clamp(first + room, first, queue.entries.size()));
+        return new LedgerCommand.Post(isShared ? parentStream : source, postedUpTo, from, batch);
     }
 
     /** @param source this shard's own stream */
@@ -89,7 +87,7 @@ return new LedgerCommand.Post(isShared ? parentStream : source, postedUpTo, from
         for (Backlog queue : queues) {
             long number = queue.acknowledged;
             for (int index = 0; index < queue.entries.size(); index++) {
-Owed owed = queue.entries.get(index);
+                Owed owed = queue.entries.get(index);
                 number++;
                 if (owed.kind == EntryKind.SALE && owed.checkout().equals(checkout)) {
                     int stream = number <= queue.sharedUpTo ? parentStream : source;
@@ -112,7 +110,7 @@ Owed owed = queue.entries.get(index);
 
     public boolean endsWithEntryOf(int ledgerShard, String checkout) {
         EntryQueue entries = queues.get(ledgerShard).entries;
-return entries.size() > 0 && entries.get(entries.size() - 1).checkout().equals(checkout);
+        return entries.size() > 0 && entries.get(entries.size() - 1).checkout().equals(checkout);
     }
 
     public long acknowledged(int ledgerShard) {
@@ -139,7 +137,8 @@ return entries.size() > 0 && entries.get(entries.size() - 1).checkout().equals(c
 
     @Override
     public void write(Encoder out) {
-        queues.forEach(queue -> EncodedEntries.write(queue.entries.copy(0, queue.entries.size()), out.number(queue.acknowledged)));
+        queues.forEach(queue ->
+                EncodedEntries.write(queue.entries.copy(0, queue.entries.size()), out.number(queue.acknowledged)));
     }
 
     void load(Decoder in) {

@@ -20,24 +20,24 @@ final class RecentReleases implements Encodable {
     private static final class Legs {
         final Encoder forms = new Encoder();
         /** Where each starts, under its hash or the next free number. */
-final Int2IntOpenHashMap starts = new Int2IntOpenHashMap();
-        
+        final Int2IntOpenHashMap starts = new Int2IntOpenHashMap();
 
         boolean add(LegId leg) {
             int from = forms.size();
             leg.write(forms);
             Text form = new Text(forms.array(), from, forms.size() - from);
             int hash = (int) ByteHash.of(form, 0);
-for (; starts.containsKey(hash); hash++) {
-if (LegId.read(new Decoder(forms.array(), starts.get(hash), from)).equals(leg)) {
-forms.cutTo(from);
-return false;
-}
-}
-starts.put(hash, from);
-return true;
-}
-}
+            for (; starts.containsKey(hash); hash++) {
+                if (LegId.read(new Decoder(forms.array(), starts.get(hash), from))
+                        .equals(leg)) {
+                    forms.cutTo(from);
+                    return false;
+                }
+            }
+            starts.put(hash, from);
+            return true;
+        }
+    }
 
     private final NavigableMap<Long, Legs> byTime = new TreeMap<>();
     private long toldBeforeMs;
@@ -45,7 +45,8 @@ return true;
     /** Returns whether it is new. */
     boolean add(Funds released) {
         return released.releasedAtMs() >= toldBeforeMs
-                && byTime.computeIfAbsent(released.releasedAtMs(), _ -> new Legs()).add(released.leg());
+                && byTime.computeIfAbsent(released.releasedAtMs(), _ -> new Legs())
+                        .add(released.leg());
     }
 
     void forgetBefore(long timeMs) {
@@ -56,7 +57,8 @@ return true;
     @Override
     public void write(Encoder out) {
         out.number(toldBeforeMs).number(byTime.size());
-        byTime.forEach((timeMs, legs) -> out.number(timeMs).number(legs.starts.size()).raw(legs.forms));
+        byTime.forEach(
+                (timeMs, legs) -> out.number(timeMs).number(legs.starts.size()).raw(legs.forms));
     }
 
     void load(Decoder in) {

@@ -7,7 +7,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.PriorityQueue;
 import java.util.TreeSet;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
@@ -95,7 +94,7 @@ public final class DeadlineIndex implements Encodable {
     public void add(long dueMs, long position) {
         unpaged.add(dueMs, position);
         if (unpaged.size() == PAGE_ENTRIES) {
-            
+
             long page = shortensPages
                     ? history.append(Stored.SHORT_DEADLINES, ShardHistory.NO_KEY, unpaged::writeDifferences)
                     : history.append(Stored.DEADLINES, ShardHistory.NO_KEY, unpaged);
@@ -103,8 +102,6 @@ public final class DeadlineIndex implements Encodable {
             unpaged.clear();
         }
     }
-
-    
 
     private long[] readPage(long position) {
         ShardHistory.Item item = history.read(position);
@@ -156,7 +153,7 @@ public final class DeadlineIndex implements Encodable {
     public Deadline takeFirst() {
         Deadline first = requireNonNull(first());
         if (!unpaged.isEmpty() && first.equals(unpaged.first())) {
-unpaged.removeFirst();
+            unpaged.removeFirst();
         } else {
             takeFromPage(cursors.removeFirst(), first.dueMs, 1, _ -> {});
         }
@@ -220,21 +217,21 @@ unpaged.removeFirst();
         if (2 * next < page.length) {
             cursors.add(new Cursor(page[2 * next], isStrict ? page[2 * next + 1] : 0, cursor.page, next));
             if (known == null) {
-cached.put(cursor.page, page);
-}
-if (cached.size() > (isStrict ? CACHED_PAGES_IF_STRICT : CACHED_PAGES)) {
-cached.removeFirst();
-}
-} else {
-cached.remove(cursor.page);
-}
+                cached.put(cursor.page, page);
+            }
+            if (cached.size() > (isStrict ? CACHED_PAGES_IF_STRICT : CACHED_PAGES)) {
+                cached.removeFirst();
+            }
+        } else {
+            cached.remove(cursor.page);
+        }
         return next - cursor.taken;
     }
 
     @Override
     public void write(Encoder out) {
         unpaged.write(out);
-out.list(cursors, (cursor, to) -> {
+        out.list(cursors, (cursor, to) -> {
             to.number(cursor.dueMs);
             if (isStrict) {
                 to.number(cursor.position);

@@ -63,7 +63,8 @@ final class SortedDeadlines implements Encodable {
         long firstPosition = positions().min().orElseThrow();
         out.number(size()).number(firstPosition);
         for (int at = 0; at < size(); at++) {
-            out.number(timesMs.getLong(at) - (at == 0 ? 0 : timesMs.getLong(at - 1))).number(positions.getLong(at) - firstPosition);
+            out.number(timesMs.getLong(at) - (at == 0 ? 0 : timesMs.getLong(at - 1)))
+                    .number(positions.getLong(at) - firstPosition);
         }
     }
 }
