@@ -261,6 +261,10 @@ final class Voter implements Consensus.Owner {
         if (group.earlierLeaseLeftMs() > 0) {
             return;
         }
+        if (continuity.isImminent()) {
+            // Another leader would begin the comparison anew, while clients wait.
+            handOver.postponeHandBack();
+        }
         int successor =
                 current.hasFailed() ? handOver.anySuccessor(group) : handOver.successor(group, current.isBusy());
         if (successor != Shard.NO_REPLICA_ID) {
