@@ -1,3 +1,6 @@
 # shellcheck shell=bash
 # A replica replays its log in slices.
 plant replay-cut-short faults replica/Replay 'batches.isEmpty() ? machine : null' machine
+
+# Replicas that start together elect at once, and must still count the lease that they may have renewed.
+plant start-forgets-lease close-calls raft/LeaderWatch 'void expectNoLeader() {' 'void expectNoLeader() { heardMs -= HEARTBEAT_TIMEOUT_MS;'

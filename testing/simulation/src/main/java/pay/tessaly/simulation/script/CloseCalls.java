@@ -43,6 +43,7 @@ public final class CloseCalls implements Scenario {
                 this::reportFromBeforeAWipe,
                 this::voteFromALostDisk,
                 this::restartInALease,
+                this::jointStartInALease,
                 this::leaseKnownOnlyToAVoter,
                 this::leaveAfterAnEarlyElection,
                 this::lateHandOver,
@@ -126,6 +127,22 @@ public final class CloseCalls implements Scenario {
         follower.start();
         stage.passMs(ELECTION_MS);
         world.time().count("restarts in a lease", 1);
+    }
+
+    /** Both followers renew the lease, restart, and elect one of them at once. */
+    private void jointStartInALease() {
+        Machine leader = stage.leader();
+        stage.next(message -> message.kind() == APPENDED && message.to() == leader);
+        stage.passMs(5);
+
+        stage.letThrough(message -> !message.isRaft() || !message.involves(leader));
+        Machine one = stage.anyBut(leader);
+        for (Machine follower : List.of(one, stage.anyBut(leader, one))) {
+            follower.kill();
+            follower.start();
+        }
+        stage.passMs(ELECTION_MS);
+        world.time().count("joint starts in a lease", 1);
     }
 
     /** The candidate has long been cut off from the leader, and the one who elects it has just renewed the lease. */
