@@ -1,5 +1,6 @@
 package pay.tessaly.api;
 
+import pay.tessaly.engine.secret.Seal;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -22,13 +23,15 @@ public final class Api {
 
     private final Node node;
     private final String adminKey;
+    private final Seal seal;
     private final List<Route> routes;
     private final Map<String, AdmissionController> admission;
     private final ShardSurvey survey;
     private final List<Wakefulness> wakefulnesses;
     private final List<ReadBudget> budgets;
 
-    public Api(Node node, String adminKey, List<Route> routes) {
+    public Api(Node node, String adminKey, Seal seal, List<Route> routes) {
+this.seal = seal;
         this.node = node;
         this.adminKey = adminKey;
         this.routes = routes.stream().map(StoredTexts::guard).toList();
@@ -57,7 +60,7 @@ public final class Api {
         ReadBudget budget = budgets.get(reactor.index());
         return (request, respond) -> {
             Exchange exchange = new Exchange(
-                    reactor, asProbe(request), respond, log, admission, survey, node.settingsReach(), budget);
+                    reactor, asProbe(request), respond, log, admission, survey, node.settingsReach(), budget, seal);
             exchange.serve(() -> handle(exchange, find(exchange, templates, keys), keys, wakefulness));
         };
     }

@@ -1,5 +1,6 @@
 package pay.tessaly.api;
 
+import pay.tessaly.engine.secret.Seal;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
@@ -58,6 +59,7 @@ public final class Exchange {
     private final ShardSurvey survey;
     private final SettingsReach reach;
     private final ReadBudget budget;
+    private final Seal seal;
     private final long startedMs;
     private final @Nullable SpanContext caller;
 
@@ -86,7 +88,9 @@ public final class Exchange {
             Map<String, AdmissionController> admission,
             ShardSurvey survey,
             SettingsReach reach,
-            ReadBudget budget) {
+            ReadBudget budget,
+Seal seal) {
+this.seal = seal;
         this.budget = budget;
         this.reach = reach;
         this.survey = survey;
@@ -143,7 +147,7 @@ public final class Exchange {
     /** An approved request, to be made in its requester's name and with none of their limits. */
     Exchange onBehalfOf(Requester requester, Request saved, Consumer<Response> then) {
         var other = new Exchange(
-                reactor, saved, answer -> run(() -> then.accept(answer)), log, admission, survey, reach, budget);
+                reactor, saved, answer -> run(() -> then.accept(answer)), log, admission, survey, reach, budget, seal);
         other.key = new ApiKey(requester.key(), key().scope(), "", 0, ApiKey.State.LIVE, KeyLimits.NONE);
         other.approved = requester;
         return other;
@@ -153,6 +157,10 @@ public final class Exchange {
     @Nullable
     Requester approved() {
         return approved;
+    }
+
+    public Seal seal() {
+        return seal;
     }
 
     Route route() {

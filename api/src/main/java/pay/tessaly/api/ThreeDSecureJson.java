@@ -1,5 +1,7 @@
 package pay.tessaly.api;
 
+import pay.tessaly.engine.secret.SealedLinks;
+import pay.tessaly.engine.secret.Seal;
 import java.util.Set;
 import java.util.regex.Pattern;
 import pay.tessaly.engine.json.Json;
@@ -48,12 +50,13 @@ public final class ThreeDSecureJson {
         }
     }
 
-    static void writeAction(Checkout checkout, JsonBuffer json) {
+    static void writeAction(Checkout checkout, Seal seal, JsonBuffer json) {
         Challenge challenge = checkout.challenge();
-        if (challenge != null) {
+        String url = challenge == null ? null : SealedLinks.open(challenge.url(), seal);
+        if (challenge != null && url != null) {
             json.writeObjectPropertyStart("action")
                     .writeStringProperty("type", "redirect")
-                    .writeStringProperty("url", challenge.url())
+                    .writeStringProperty("url", url)
                     .writeStringProperty("expires_at", Json.time(challenge.expiresAtMs()))
                     .writeEndObject();
         }

@@ -1,5 +1,6 @@
 package pay.tessaly.api;
 
+import pay.tessaly.engine.secret.Seal;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Text;
@@ -41,26 +42,26 @@ public final class Views {
             case SUPPORT, METRICS, EXPORT -> (checkout, json) -> checkoutWithoutToken(checkout, roster, json);
             case READ_ONLY, FINANCE, PAYOUTS, ADJUSTMENTS ->
                 (checkout, json) -> checkoutWithToken(checkout, roster, json);
-            case CHECKOUT, ADMIN -> (checkout, json) -> checkout(checkout, roster, json);
+            case CHECKOUT, ADMIN -> (checkout, json) -> checkout(checkout, roster, exchange.seal(), json);
         };
     }
 
-    public static void checkout(Checkout checkout, GatewayRoster roster, JsonBuffer json) {
+    public static void checkout(Checkout checkout, GatewayRoster roster, Seal seal, JsonBuffer json) {
         checkoutWithToken(checkout, roster, json);
-        ThreeDSecureJson.writeAction(checkout, json);
+        ThreeDSecureJson.writeAction(checkout, seal, json);
     }
 
     /** A search shows no token to any key. */
     public static BiConsumer<Checkout, JsonBuffer> foundCheckoutFor(Exchange exchange) {
         GatewayRoster roster = GatewayRoster.of(exchange.placement());
         return exchange.key().scope() == Scope.ADMIN
-                ? (checkout, json) -> checkoutForWebhook(checkout, roster, json)
+                ? (checkout, json) -> checkoutForWebhook(checkout, roster, exchange.seal(), json)
                 : (checkout, json) -> checkoutWithoutToken(checkout, roster, json);
     }
 
-    public static void checkoutForWebhook(Checkout checkout, GatewayRoster roster, JsonBuffer json) {
+    public static void checkoutForWebhook(Checkout checkout, GatewayRoster roster, Seal seal, JsonBuffer json) {
         checkoutWithoutToken(checkout, roster, json);
-        ThreeDSecureJson.writeAction(checkout, json);
+        ThreeDSecureJson.writeAction(checkout, seal, json);
     }
 
     public static void checkoutWithoutToken(Checkout checkout, GatewayRoster roster, JsonBuffer json) {

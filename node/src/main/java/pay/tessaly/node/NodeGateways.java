@@ -58,7 +58,7 @@ final class NodeGateways {
         boolean mayStartEmpty = config.node().clusterSettings() instanceof GatewaySettings of && of.mayStartEmpty();
         NodeConnector built = config.connector() == null
                 ? null
-                : new NodeConnector(config.connector(), dialer, node.reactors(), mayStartEmpty);
+                : new NodeConnector(config.connector(), dialer, node.reactors(), config.seal(), mayStartEmpty);
         connector = built;
         links = new GatewayLinks(
                 flags,

@@ -85,7 +85,7 @@ public final class Server {
         }
         overviews = new OverviewHistory(node, meters);
         routes = Routes.of(config, node, meters, gateways, overviews, sandbox);
-        api = new Api(node, config.adminKey(), routes);
+        api = new Api(node, config.adminKey(), config.seal(), routes);
     }
 
     private StateMachine stateMachine(Reactor reactor, Shard shard, ShardHistory history) {

@@ -134,7 +134,7 @@ record ShardDuties(
                                 config.seal(),
                                 receivers,
                                 event -> EventViews.forWebhook(
-                                        event, site.reactor().view().newest())));
+                                        event, site.reactor().view().newest(), config.seal())));
     }
 
     @Override

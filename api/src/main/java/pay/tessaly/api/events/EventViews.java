@@ -1,5 +1,6 @@
 package pay.tessaly.api.events;
 
+import pay.tessaly.engine.secret.Seal;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Map;
@@ -53,14 +54,14 @@ public final class EventViews {
 
     private EventViews() {}
 
-    static Event.View forScope(Scope scope, Event event, Placement placement) {
+    static Event.View forScope(Scope scope, Event event, Placement placement, Seal seal) {
         GatewayRoster roster = GatewayRoster.of(placement);
         return view(
                 event,
                 placement,
                 scope == Scope.EXPORT
                         ? (checkout, json) -> Views.checkoutWithoutToken(checkout, roster, json)
-                        : (checkout, json) -> Views.checkout(checkout, roster, json));
+                        : (checkout, json) -> Views.checkout(checkout, roster, seal, json));
     }
 
     /** For an event of a checkout shard. */
@@ -69,9 +70,9 @@ public final class EventViews {
     }
 
     /** A webhook's receiver has shown no key, and a payment token can be charged again. */
-    public static Event.View forWebhook(Event event, Placement placement) {
+    public static Event.View forWebhook(Event event, Placement placement, Seal seal) {
         GatewayRoster roster = GatewayRoster.of(placement);
-        return view(event, placement, (checkout, json) -> Views.checkoutForWebhook(checkout, roster, json));
+        return view(event, placement, (checkout, json) -> Views.checkoutForWebhook(checkout, roster, seal, json));
     }
 
     private static Event.View view(Event event, Placement placement, BiConsumer<Checkout, JsonBuffer> showCheckout) {

@@ -115,7 +115,7 @@ final class BuiltInAdapter implements HttpGateway.Endpoint {
             if (movesMoney) {
                 connector.hint(reactor, true);
             }
-            then.accept(json(made::write));
+            then.accept(json(connector.sealed(made)::write));
         };
         if (order.type().isEmpty()) {
             errand.fail(Failure.NO_SUCH_OPERATION);
@@ -185,13 +185,13 @@ final class BuiltInAdapter implements HttpGateway.Endpoint {
                         errand,
                         parameter(target, "reference"),
                         found -> then.accept(
-                                json(json -> Json.objects(json, "operations", found, each -> each.write(json)))));
+                                json(json -> Json.objects(json, "operations", found, each -> connector.sealed(each).write(json)))));
             }
             default ->
                 calls.read(
                         errand,
                         URLDecoder.decode(target.substring(OPERATIONS.length() + 1), UTF_8),
-                        found -> then.accept(json(found::write)));
+                        found -> then.accept(json(connector.sealed(found)::write)));
         }
     }
 

@@ -1,5 +1,7 @@
 package pay.tessaly.engine.connector;
 
+import pay.tessaly.engine.secret.SealedLinks;
+import pay.tessaly.engine.secret.Seal;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -25,6 +27,7 @@ public final class NodeConnector {
     private final Connector calls;
     private final GatewayLinks.Dialer dialer;
     private final List<Reactor> reactors;
+    private final Seal seal;
     private final boolean mayStartEmpty;
     private final ProviderClock clock = new ProviderClock();
     private final Map<Access, Known> accounts = new ConcurrentHashMap<>();
@@ -35,7 +38,8 @@ public final class NodeConnector {
      * @param dialer reaches the provider itself
      * @param mayStartEmpty whether the provider is a simulator, which may come back as another account
      */
-    public NodeConnector(Connector calls, GatewayLinks.Dialer dialer, List<Reactor> reactors, boolean mayStartEmpty) {
+    public NodeConnector(Connector calls, GatewayLinks.Dialer dialer, List<Reactor> reactors, Seal seal, boolean mayStartEmpty) {
+this.seal = seal;
         this.calls = calls;
         this.dialer = dialer;
         this.reactors = reactors;
@@ -53,6 +57,13 @@ public final class NodeConnector {
 
     Connector calls() {
         return calls;
+    }
+
+    /** What the node may store of it. */
+    Operation sealed(Operation shown) {
+        return shown.state() instanceof Operation.Challenged(String url)
+                ? shown.with(new Operation.Challenged(SealedLinks.close(url, seal)))
+                : shown;
     }
 
     ProviderClock clock() {

@@ -1,5 +1,11 @@
 package pay.tessaly.simulation.stripe;
 
+import pay.tessaly.http.Response;
+import pay.tessaly.http.Request;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.CardGateway;
+import java.net.URI;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Collections;
@@ -180,6 +186,31 @@ class QuietStripeTest {
         return world.gateway().operations().stream()
                 .filter(each -> each.type() == OperationType.PAYOUT)
                 .map(OperationRecord::status);
+    }
+
+    @Test
+    void aChallengesLinkReachesTheShopAndIsSealedForEverythingElse() {
+        World world = found(1, 86_400_000);
+        List<String> givenToNodes = new ArrayList<>();
+        world.gateway().onExchange(new CardGateway.Exchanges() {
+            @Override
+            public void asked(Machine caller, Request request) {}
+
+            @Override
+            public void answered(Machine caller, Request request, Response response) {
+                givenToNodes.add(response.bodyText());
+            }
+        });
+        String order = ORDER.formatted("USD")
+                .replace("'pm_card_visa'", "'pm_card_authenticationRequired', 'three_d_secure': {'return_url': 'https://shop/'}");
+        String url = put(world, "/v1/checkouts/challenged?wait=9", order).body().at("/action/url").asString();
+        assertThat(world.client().get("/v1/events").findPath("action").path("url").asString())
+                .isEqualTo(url);
+        assertThat(world.gateway().control("POST", URI.create(url).getPath() + "/pass", "").status())
+                .isEqualTo(303);
+        assertThat(givenToNodes)
+                .anyMatch(answer -> answer.contains("action_url"))
+                .noneMatch(answer -> answer.contains("/challenges/"));
     }
 
     @Test
