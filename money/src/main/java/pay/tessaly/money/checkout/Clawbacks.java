@@ -233,11 +233,11 @@ public final class Clawbacks {
         };
     }
 
-    /** See {@link SharedCapture#divideWithout}. */
-    void divideWithout(Checkout checkout, int leg, long card, int firstDispute, Context context) {
+    /** See {@link SharedCapture#insertRefund}. */
+    void insertRefund(Checkout checkout, int leg, long card, int disputes, Context context) {
         SharedCapture capture = shared(checkout);
-        if (firstDispute < capture.disputeCount()) {
-            reviewMoved(checkout, capture, capture.divideWithout(leg, card, firstDispute, context.level()), context);
+        if (disputes != capture.disputeCount()) {
+            reviewMoved(checkout, capture, capture.insertRefund(leg, card, disputes, context), context);
         }
     }
 

@@ -77,7 +77,7 @@ public record DisputeShares(Orchestrator shard) {
             return Verdict.SHARES_DONT_FIT;
         }
         shard.clawbacks()
-                .reviewMoved(checkout, capture, capture.move(asked.chargeback(), amounts, context.level()), context);
+                .reviewMoved(checkout, capture, capture.move(asked.chargeback(), amounts), context);
         shard.refunding().restate(checkout.key(), context);
         context.effects()
                 .accepted(Act.of("chargeback.divided", asked.chargeback())

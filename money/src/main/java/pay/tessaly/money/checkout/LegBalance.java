@@ -25,6 +25,8 @@ public final class LegBalance implements Encodable {
     private static final int TAX_BESIDE_REFUNDS = 7;
     private static final int OPEN_DISPUTES = 8;
     private static final int DISPUTE_SHARES = 9;
+private static final int DISPUTE_STORY = 10;
+private static final int EARLY_REFUNDS = 11;
 
     /** What the check of an upgrade from release 0.2 reads of a record. */
     public record Totals(
@@ -105,6 +107,11 @@ public final class LegBalance implements Encodable {
 
     /** Of a capture that several legs share. Each of those legs lists the same disputes, the oldest first. */
     List<SharedCapture.Share> disputeShares = List.of();
+
+    /** Only the first of those legs has it. */
+    List<Long> disputeStory = List.of();
+
+    List<SharedCapture.EarlyRefund> earlyRefunds = List.of();
 
     private LegPast past = LegPast.NONE;
 
@@ -268,13 +275,6 @@ public final class LegBalance implements Encodable {
         }
     }
 
-    /** Its share of a dispute that is neither allocated nor won in any part has changed. */
-    void replaceDispute(long before, long now, FeatureLevel level) {
-        openDisputes = openDisputes.without(before);
-        chargedBack -= before;
-        dispute(now, level);
-    }
-
     /** Forgets the facts of another capture with the same reference. Their break stays, for an operator. */
     void beOf(String ownCapture) {
         if (!capture.isEmpty() && !capture.equals(ownCapture)) {
@@ -282,6 +282,7 @@ public final class LegBalance implements Encodable {
             excess = 0;
             breakNumber = 0;
             disputeShares = List.of();
+            disputeStory = List.of();
         }
         capture = ownCapture;
     }
@@ -320,7 +321,7 @@ public final class LegBalance implements Encodable {
                 || allocatedRefunds > 0
                 || !reallocations.isEmpty()
                 || !openDisputes.all().isEmpty()
-                || !disputeShares.isEmpty()
+                || !disputeShares.isEmpty() || !disputeStory.isEmpty() || !earlyRefunds.isEmpty()
                 || past.restores() > 0;
         if (!capture.isEmpty() || mayBeUneven || hasFields) {
             out.text(capture)
@@ -345,6 +346,8 @@ public final class LegBalance implements Encodable {
                     .nested(
                             DISPUTE_SHARES,
                             disputeShares.isEmpty() ? null : to -> to.list(disputeShares, SharedCapture.Share::write))
+.nested(DISPUTE_STORY, disputeStory.isEmpty() ? null : to -> to.list(disputeStory, (each, list) -> list.number(each)))
+.nested(EARLY_REFUNDS, earlyRefunds.isEmpty() ? null : to -> to.list(earlyRefunds, SharedCapture.EarlyRefund::write))
                     .end();
         }
     }
@@ -371,7 +374,9 @@ public final class LegBalance implements Encodable {
             balance.mayBeUneven = in.flag();
             balance.evenedFee = in.number();
             balance.evenedTax = in.number();
-            TaggedFields fields = TaggedFields.readIfAny(in, DISPUTE_SHARES);
+            TaggedFields fields = TaggedFields.readIfAny(in, EARLY_REFUNDS);
+balance.disputeStory = requireNonNullElse(fields.nested(DISPUTE_STORY, list -> list.list(Decoder::number)), List.of());
+balance.earlyRefunds = requireNonNullElse(fields.nested(EARLY_REFUNDS, list -> list.list(SharedCapture.EarlyRefund::read)), List.of());
             balance.disputeShares = requireNonNullElse(
                     fields.nested(DISPUTE_SHARES, list -> list.list(SharedCapture.Share::read)), List.of());
             balance.openDisputes =

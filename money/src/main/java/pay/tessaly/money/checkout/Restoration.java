@@ -279,7 +279,7 @@ public final class Restoration implements Encodable {
         Split replacements = setAside(checkout, leg, lack);
         RefundTerms.Place place = RefundTerms.placeIn(shown.terms());
         if (place != null && shown.status() != Trace.Status.DECLINED) {
-            shard.clawbacks().divideWithout(checkout, leg, card, place.disputes(), context);
+            shard.clawbacks().insertRefund(checkout, leg, card, place.disputes(), context);
         }
         // A failure has taken the leg's whole fee and tax, and a share of those might not cover the refund's own.
         boolean needsAll = context.level().atLeast(FeatureLevel.V0_6)

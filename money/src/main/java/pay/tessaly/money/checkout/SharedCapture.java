@@ -14,7 +14,6 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.ProRata;
 
 /**
@@ -30,22 +29,35 @@ import pay.tessaly.money.journal.ProRata;
  * Arrays have an amount for each of the order's legs, by position.
  */
 final class SharedCapture {
-    /** Further disputes aren't listed, and their wins go by what each leg has disputed. */
+    /** Of disputes and wins together. Further disputes aren't listed, and their wins go by what each leg has disputed. */
     private static final int MAX_LISTED = 100;
 
     /**
      * One leg's part in one dispute.
      *
-     * @param weight what the leg had left to dispute at the time
+     * @param unrefunded what the card had paid for the leg at the time, and hadn't been refunded
+     * @param isMoved finance has set the shares
      */
-    record Share(String dispute, long weight, long amount, long unwon) implements Encodable {
+    record Share(String dispute, long unrefunded, long amount, long unwon, boolean isMoved) implements Encodable {
         @Override
         public void write(Encoder out) {
-            out.text(dispute).number(weight).number(amount).number(unwon);
+            out.text(dispute).number(unrefunded).number(amount).number(unwon).flag(isMoved);
         }
 
         static Share read(Decoder in) {
-            return new Share(in.text(), in.number(), in.number(), in.number());
+            return new Share(in.text(), in.number(), in.number(), in.number(), in.flag());
+        }
+    }
+
+    /** A refund that a restore has booked ahead of disputes which came before it, of which there were so many. */
+    record EarlyRefund(int disputes, long card) implements Encodable {
+        @Override
+        public void write(Encoder out) {
+            out.number(disputes).number(card);
+        }
+
+        static EarlyRefund read(Decoder in) {
+            return new EarlyRefund(in.count(), in.number());
         }
     }
 
@@ -82,20 +94,8 @@ final class SharedCapture {
     long[] divide(Clawbacks.Fact fact) {
         Arrays.stream(legs).forEach(leg -> balanceOf(leg).beOf(fact.capture()));
         return switch (fact.kind()) {
-            case CHARGEBACK ->
-                fill(
-                        fact.amount(),
-                        leg -> -balanceOf(leg).chargedBack,
-                        this::undisputed,
-                        leg -> undisputed(leg) + inFlight(leg),
-                        leg -> checkout.soldCard(leg) - balanceOf(leg).chargedBack);
-            case CHARGEBACK_REVERSAL -> {
-                int dispute = disputeWonBy(fact.amount());
-                yield fill(
-                        fact.amount(),
-                        leg -> dispute < 0 ? 0 : share(leg, dispute).unwon,
-                        leg -> balanceOf(leg).disputed());
-            }
+            case CHARGEBACK -> divideDispute(fact.amount(), this::unrefunded, this::inFlight);
+            case CHARGEBACK_REVERSAL -> divideWin(fact.amount());
             case CAPTURE_FAILURE -> byLeg(checkout::soldCard);
             case REFUND_FAILURE -> {
                 long[] withheld = withheldByLeg();
@@ -104,23 +104,68 @@ final class SharedCapture {
         };
     }
 
+    private long[] divideDispute(long amount, IntToLongFunction unrefunded, IntToLongFunction inFlight) {
+        IntToLongFunction left = leg -> unrefunded.applyAsLong(leg) - balanceOf(leg).chargedBack;
+        return fill(
+                amount,
+                leg -> -balanceOf(leg).chargedBack,
+                left,
+                leg -> left.applyAsLong(leg) + inFlight.applyAsLong(leg),
+                leg -> checkout.soldCard(leg) - balanceOf(leg).chargedBack);
+    }
+
+    private long[] divideWin(long amount) {
+        int dispute = disputeWonBy(amount);
+        return fill(amount, leg -> dispute < 0 ? 0 : share(leg, dispute).unwon, leg -> balanceOf(leg).disputed());
+    }
+
     long[] divideAndSave(Clawbacks.Fact fact) {
         long[] amounts = divide(fact);
-        int won = disputeWonBy(fact.amount());
-        boolean isListed = fact.kind() == Clawbacks.Kind.CHARGEBACK && disputeCount() < MAX_LISTED;
-        for (int leg : legs) {
-            LegBalance balance = balanceOf(leg);
-            if (isListed) {
-                long unwon = Math.max(0, amounts[leg] + Math.min(0, balance.chargedBack));
-                var share = new Share(fact.operation(), undisputed(leg), amounts[leg], unwon);
-                balance.disputeShares = Stream.concat(balance.disputeShares.stream(), Stream.of(share))
-                        .toList();
-            } else if (fact.kind() == Clawbacks.Kind.CHARGEBACK_REVERSAL) {
-                balance.disputeShares = afterWin(balance.disputeShares, won, amounts[leg]);
-            }
+        if (fact.kind() == Clawbacks.Kind.CHARGEBACK_REVERSAL) {
+            noteWin(fact.amount(), amounts);
+        } else if (fact.kind() == Clawbacks.Kind.CHARGEBACK && story().size() < MAX_LISTED) {
+            noteDispute(fact.operation(), fact.amount(), amounts, byLeg(this::unrefunded), false);
         }
         save();
         return amounts;
+    }
+
+    /** Each dispute's amount, and each win's as a negative one, in the order in which they were booked. */
+    private List<Long> story() {
+        return balanceOf(legs[0]).disputeStory;
+    }
+
+    private static <T> List<T> plus(List<T> list, T last) {
+        return Stream.concat(list.stream(), Stream.of(last)).toList();
+    }
+
+    private void noteDispute(String dispute, long whole, long[] amounts, long[] unrefunded, boolean isMoved) {
+        balanceOf(legs[0]).disputeStory = plus(story(), whole);
+        for (int leg : legs) {
+            LegBalance balance = balanceOf(leg);
+            long unwon = Math.max(0, amounts[leg] + Math.min(0, balance.chargedBack));
+            balance.disputeShares =
+                    plus(balance.disputeShares, new Share(dispute, unrefunded[leg], amounts[leg], unwon, isMoved));
+        }
+    }
+
+    private void noteWin(long whole, long[] amounts) {
+        int won = disputeWonBy(whole);
+        if (story().size() < MAX_LISTED) {
+            balanceOf(legs[0]).disputeStory = plus(story(), -whole);
+        }
+        for (int leg : legs) {
+            balanceOf(leg).disputeShares = afterWin(balanceOf(leg).disputeShares, won, amounts[leg]);
+        }
+    }
+
+    /** As the next dispute finds it. */
+    private long unrefunded(int leg) {
+        long notYet = balanceOf(leg).earlyRefunds.stream()
+                .filter(refund -> refund.disputes > disputeCount())
+                .mapToLong(EarlyRefund::card)
+                .sum();
+        return Math.min(checkout.soldCard(leg), balanceOf(leg).cardUnrefunded(checkout.sold(leg)) + notYet);
     }
 
     private long undisputed(int leg) {
@@ -149,28 +194,82 @@ final class SharedCapture {
         for (int each = Math.max(0, dispute); each < after.size(); each++) {
             Share share = after.get(each);
             long won = Math.min(left, share.unwon);
-            after.set(each, new Share(share.dispute, share.weight, share.amount, share.unwon - won));
+            after.set(each, new Share(share.dispute, share.unrefunded, share.amount, share.unwon - won, share.isMoved));
             left -= won;
         }
         return after;
     }
 
     /**
-     * Divides the disputes from this one on again, since a restore has booked them ahead of a refund that came before them. One that is
-     * won in part or allocated stays as it is.
+     * Puts a refund that a restore has found in its place, after so many disputes. Later ones that are booked already are divided again
+     * without it, and so are their wins. One that finance has moved or allocated keeps its shares.
      *
      * @return how much more each leg has been charged back
      */
-    long[] divideWithout(int refunded, long card, int firstDispute, FeatureLevel level) {
-        long[] more = new long[checkout.order().legCount()];
-        for (int each = firstDispute; each < disputeCount(); each++) {
-            int dispute = each;
-            long[] weights = byLeg(leg -> share(leg, dispute).weight - more[leg] - (leg == refunded ? card : 0));
-            if (mayMove(dispute)) {
-                replace(dispute, weights, fill(unwonOf(dispute), leg -> weights[leg], checkout::soldCard), more, level);
+    long[] insertRefund(int refunded, long card, int disputes, Context context) {
+        if (disputes > disputeCount()) {
+            balanceOf(refunded).earlyRefunds = plus(balanceOf(refunded).earlyRefunds, new EarlyRefund(disputes, card));
+        }
+        if (disputes >= disputeCount() || story().size() == MAX_LISTED) {
+            return byLeg(_ -> 0);
+        }
+        long[] chargedBefore = byLeg(leg -> balanceOf(leg).chargedBack);
+        long[] sharedBefore = byLeg(this::sumOfShares);
+        List<Runnable> events = new ArrayList<>();
+        int dispute = 0;
+        for (long amount : story()) {
+            if (amount < 0) {
+                events.add(() -> winAgain(-amount));
+            } else {
+                events.add(disputeAgain(dispute, amount, refunded, dispute < disputes ? 0 : card));
+                dispute++;
             }
         }
+        for (int leg : legs) {
+            balanceOf(leg).chargedBack = 0;
+            balanceOf(leg).disputeShares = List.of();
+            balanceOf(leg).disputeStory = List.of();
+        }
+        events.forEach(Runnable::run);
+        long[] more = byLeg(leg -> balanceOf(leg).chargedBack - chargedBefore[leg]);
+        for (int leg : legs) {
+            long moreWon = sumOfShares(leg) - sharedBefore[leg] - more[leg];
+            balanceOf(leg).remember(past -> past.afterWin(moreWon), context);
+            listOpenDisputes(leg, disputeCount() - 1);
+        }
         return more;
+    }
+
+    private Runnable disputeAgain(int dispute, long amount, int refunded, long card) {
+        Share any = share(legs[0], dispute);
+        long[] unrefunded = byLeg(leg -> share(leg, dispute).unrefunded - (leg == refunded ? card : 0));
+        long[] before = byLeg(leg -> share(leg, dispute).amount);
+        boolean isFixed = any.isMoved || Arrays.stream(legs).anyMatch(leg -> isAllocated(leg, any.dispute));
+        return () -> {
+            long[] amounts = isFixed ? before : divideDispute(amount, leg -> unrefunded[leg], _ -> 0);
+            noteDispute(any.dispute, amount, amounts, unrefunded, any.isMoved);
+            Arrays.stream(legs).forEach(leg -> balanceOf(leg).chargedBack += amounts[leg]);
+        };
+    }
+
+    private void winAgain(long amount) {
+        long[] amounts = divideWin(amount);
+        noteWin(amount, amounts);
+        Arrays.stream(legs).forEach(leg -> balanceOf(leg).chargedBack -= amounts[leg]);
+    }
+
+    private long sumOfShares(int leg) {
+        return balanceOf(leg).disputeShares.stream().mapToLong(Share::amount).sum();
+    }
+
+    /** After the shares of this dispute, among others, have changed. */
+    private void listOpenDisputes(int leg, int dispute) {
+        LegBalance balance = balanceOf(leg);
+        balance.operation = share(leg, dispute).dispute;
+        balance.openDisputes = new OpenDisputes(balance.disputeShares.stream()
+                .filter(share -> share.unwon > 0 && !isAllocated(leg, share.dispute))
+                .map(share -> new OpenDisputes.Dispute(share.amount, share.unwon))
+                .toList());
     }
 
     /** Null for a dispute that isn't listed. */
@@ -195,41 +294,29 @@ final class SharedCapture {
     }
 
     /** Returns how much more each leg has been charged back. */
-    long[] move(String chargeback, long[] amounts, FeatureLevel level) {
+    long[] move(String chargeback, long[] amounts) {
         int dispute = numberOf(chargeback);
-        long[] more = new long[amounts.length];
-        replace(dispute, byLeg(leg -> share(leg, dispute).weight), amounts, more, level);
+        long[] more = byLeg(leg -> amounts[leg] - share(leg, dispute).amount);
+        for (int leg : legs) {
+            LegBalance balance = balanceOf(leg);
+            List<Share> shares = new ArrayList<>(balance.disputeShares);
+            shares.set(dispute, new Share(chargeback, share(leg, dispute).unrefunded, amounts[leg], amounts[leg], true));
+            balance.disputeShares = shares;
+            balance.chargedBack += more[leg];
+            listOpenDisputes(leg, dispute);
+        }
         return more;
     }
 
     boolean mayMove(String chargeback) {
-        return mayMove(numberOf(chargeback));
-    }
-
-    private boolean mayMove(int dispute) {
+        int dispute = numberOf(chargeback);
         return Arrays.stream(legs)
-                .allMatch(leg -> share(leg, dispute).unwon == share(leg, dispute).amount
-                        && clawbacks
-                                        .refundable
-                                        .history()
-                                        .find(ChargebackAllocation.key(
-                                                checkout.key(),
-                                                share(leg, dispute).dispute,
-                                                checkout.steps.partOf(leg)))
-                                == null);
+                .allMatch(leg -> share(leg, dispute).unwon == share(leg, dispute).amount && !isAllocated(leg, chargeback));
     }
 
-    private void replace(int dispute, long[] weights, long[] amounts, long[] more, FeatureLevel level) {
-        for (int leg : legs) {
-            LegBalance balance = balanceOf(leg);
-            Share before = share(leg, dispute);
-            List<Share> shares = new ArrayList<>(balance.disputeShares);
-            shares.set(dispute, new Share(before.dispute, weights[leg], amounts[leg], amounts[leg]));
-            balance.disputeShares = shares;
-            balance.operation = before.dispute;
-            balance.replaceDispute(before.amount, amounts[leg], level);
-            more[leg] += amounts[leg] - before.amount;
-        }
+    private boolean isAllocated(int leg, String chargeback) {
+        String key = ChargebackAllocation.key(checkout.key(), chargeback, checkout.steps.partOf(leg));
+        return clawbacks.refundable.history().find(key) != null;
     }
 
     /** What the shopper of an unsold order has got back already, and so what its reversal must leave out. */

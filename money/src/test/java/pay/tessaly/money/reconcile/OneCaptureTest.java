@@ -1,5 +1,8 @@
 package pay.tessaly.money.reconcile;
 
+import java.util.Map;
+import java.util.ArrayList;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -208,6 +211,47 @@ class OneCaptureTest {
         assertThat(shop.shard().find(Saga.key("c", "r")))
                 .isInstanceOfSatisfying(
                         Refund.class, refund -> assertThat(refund.phase()).isEqualTo(Refund.Phase.SUCCEEDED));
+    }
+
+    /** A restore finds each refund with its terms, and may book it at any point among the disputes and wins, which keep their order. */
+    @Test
+    void sharesAreTheSameWhereverARestoreBooksEachRefund() {
+        for (int seed = 0; seed < 2000; seed++) {
+            var random = new Random(seed);
+            shop = held(false, LEGS);
+            shop.settle(Kind.CAPTURE, "", Result.SUCCEEDED);
+            List<Runnable> facts = new ArrayList<>();
+            List<Runnable> refunds = new ArrayList<>();
+            long disputed = 0;
+            for (int event = 0; event < 6; event++) {
+                boolean isWin = disputed > 0 && random.nextInt(3) == 0;
+                if (isWin || random.nextBoolean()) {
+                    long amount = 1 + random.nextLong(isWin ? disputed : 900);
+                    disputed += isWin ? -amount : amount;
+                    facts.add(() -> tell(isWin ? Movement.Type.CHARGEBACK_REVERSAL : Movement.Type.CHARGEBACK, amount));
+                    facts.getLast().run();
+                } else {
+                    refund("r" + event, random.nextBoolean() ? "a" : "b", 1 + random.nextInt(700), refunds);
+                }
+            }
+            Map<String, Long> before = Map.copyOf(shop.balances());
+
+            shop = held(false, LEGS);
+            shop.settle(Kind.CAPTURE, "", Result.SUCCEEDED);
+            refunds.forEach(refund -> facts.add(random.nextInt(facts.size() + 1), refund));
+            facts.forEach(Runnable::run);
+            assertThat(shop.balances()).as("seed %d", seed).isEqualTo(before);
+        }
+    }
+
+    /** @param found takes what books it after a restore, if it is made */
+    private void refund(String id, String seller, long amount, List<Runnable> found) {
+        shop.apply(new CheckoutCommand.AskRefund("c", id, seller, amount));
+        for (GatewayCall call : shop.openCalls()) {
+            shop.settle(Kind.REFUND, id, Result.SUCCEEDED);
+            var row = RestorationCommand.BookRefund.ofRow(call.ref(), amount, "CAPTURE-", "REFUND-" + id);
+            found.add(() -> shop.apply(row.withTerms(call.reason(), FeatureLevel.LATEST)));
+        }
     }
 
     private static CheckoutCommand division(long a, long b) {
