@@ -10,3 +10,5 @@ plant fees-unbooked stripe stripe/Transactions 'if (isOurs && fee != 0)' 'if (fa
 plant any-currency-sold stripe connector/BuiltInAdapter 'account.currencies().contains(order.currency())' true
 plant late-rows-unswept stripe connector/LogDuty 'i < SWEEPS.size()' 'i < 0'
 plant swept-rows-repeated stripe connector/TransactionLog 'history.find(keyOf(transaction)) != null' false
+plant returned-fee-booked-as-fee stripe reconcile/Reconciliation 'case FEE_REVERSAL -> EntryKind.GATEWAY_FEE_REVERSED' 'case FEE_REVERSAL -> EntryKind.GATEWAY_FEE'
+plant reserve-opens-a-break stripe stripe/Transactions '!OF_RESERVES.contains(typeOf(transaction))' true

@@ -1,6 +1,5 @@
 package pay.tessaly.api;
 
-import pay.tessaly.engine.secret.Seal;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -13,6 +12,7 @@ import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.AdmissionController;
 import pay.tessaly.engine.metrics.Meters;
+import pay.tessaly.engine.secret.Seal;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.http.Handler;
 import pay.tessaly.http.Request;
@@ -31,7 +31,7 @@ public final class Api {
     private final List<ReadBudget> budgets;
 
     public Api(Node node, String adminKey, Seal seal, List<Route> routes) {
-this.seal = seal;
+        this.seal = seal;
         this.node = node;
         this.adminKey = adminKey;
         this.routes = routes.stream().map(StoredTexts::guard).toList();

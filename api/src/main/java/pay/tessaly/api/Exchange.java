@@ -1,6 +1,5 @@
 package pay.tessaly.api;
 
-import pay.tessaly.engine.secret.Seal;
 import static java.util.Objects.requireNonNull;
 
 import java.nio.ByteBuffer;
@@ -32,6 +31,7 @@ import pay.tessaly.engine.admission.QueueShare;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.recovery.Era;
+import pay.tessaly.engine.secret.Seal;
 import pay.tessaly.engine.shard.Ids;
 import pay.tessaly.engine.trace.SpanContext;
 import pay.tessaly.engine.trace.Traced;
@@ -89,8 +89,8 @@ public final class Exchange {
             ShardSurvey survey,
             SettingsReach reach,
             ReadBudget budget,
-Seal seal) {
-this.seal = seal;
+            Seal seal) {
+        this.seal = seal;
         this.budget = budget;
         this.reach = reach;
         this.survey = survey;

@@ -1,11 +1,11 @@
 package pay.tessaly.api;
 
-import pay.tessaly.engine.secret.SealedLinks;
-import pay.tessaly.engine.secret.Seal;
 import java.util.Set;
 import java.util.regex.Pattern;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
+import pay.tessaly.engine.secret.Seal;
+import pay.tessaly.engine.secret.SealedLinks;
 import pay.tessaly.http.WebUrls;
 import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Checkout;

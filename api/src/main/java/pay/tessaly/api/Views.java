@@ -1,12 +1,12 @@
 package pay.tessaly.api;
 
-import pay.tessaly.engine.secret.Seal;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Text;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
+import pay.tessaly.engine.secret.Seal;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.HiddenUndoing;
 import pay.tessaly.money.checkout.Order;

@@ -136,6 +136,13 @@ record Api(Errand errand) {
             JsonNode body = parse(response);
             JsonNode error = body.path("error");
             int status = response.status();
+            if (status == 400 && error.isObject() && !error.has("code")) {
+                LOG.warn(
+                        "Stripe refuses {} {} with no code; its dashboard has the reason under {}",
+                        request.method(),
+                        pathOf(request),
+                        response.headers().get("request-id"));
+            }
             if (status == 429 && codeOf(error, "").equals("lock_timeout")) {
                 // It is no sign of too many requests, so it mustn't slow the other payments down.
                 if (tries == LOCK_TRIES
@@ -159,16 +166,17 @@ record Api(Errand errand) {
         return switch (response.status()) {
             case 401 -> Failure.KEY_REFUSED;
             case 403 -> {
-                LOG.warn(
-                        "the Stripe key lacks the permission for {} {}",
-                        request.method(),
-                        request.target().split("\\?", 2)[0]);
+                LOG.warn("the Stripe key lacks the permission for {} {}", request.method(), pathOf(request));
                 yield Failure.REJECTED;
             }
             case 409 -> Failure.BUSY;
             case 429 -> Failure.THROTTLED;
             default -> response.equals(Response.NOT_SENT) ? Failure.NOT_SENT : Failure.UNKNOWN;
         };
+    }
+
+    private static String pathOf(Request request) {
+        return request.target().split("\\?", 2)[0];
     }
 
     private static JsonNode parse(Response response) {

@@ -153,7 +153,8 @@ public final class EventFeed implements FeedPager.Feed<Event> {
                     "events",
                     ReleaseOrder.beforeLaterRefunds(page.items()),
                     event -> event.view(
-                                    each -> EventViews.forScope(exchange.key().scope(), each, placement, exchange.seal()),
+                                    each -> EventViews.forScope(
+                                            exchange.key().scope(), each, placement, exchange.seal()),
                                     placement.settings())
                             .write(json));
             json.writeStringProperty("next", page.next().text(placement)).writeBooleanProperty("more", page.more());

@@ -1,6 +1,5 @@
 package pay.tessaly.api.events;
 
-import pay.tessaly.engine.secret.Seal;
 import static java.util.Objects.requireNonNull;
 
 import java.util.Map;
@@ -26,6 +25,7 @@ import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
+import pay.tessaly.engine.secret.Seal;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.approval.Approval;
 import pay.tessaly.money.checkout.Challenges;

@@ -40,11 +40,13 @@ final class AvailableFunds {
     private final Sweeps sweeps;
     private final ProviderLine line;
 
-    /** The most that the sweep's paid and pending payouts may add up to, while {@link #keptUntilMs} lasts. */
+    /** The most that the sweep's paid and pending payouts may add up to, by the latest reading. */
     private long ceiling;
 
     private boolean isMoreComing;
-    private long keptUntilMs = Long.MIN_VALUE;
+    private boolean hasReading;
+    private long readMs;
+    private int examinedAtReading;
     private long nextReadMs = Long.MIN_VALUE;
     private long pauseMs = FIRST_PAUSE_MS;
     private boolean isReading;
@@ -59,13 +61,15 @@ final class AvailableFunds {
     /** How many of these payouts the sweep may start now. */
     int allow(Sweep sweep, int wanted) {
         long nowMs = reactor.loop().nowMs();
-        if (nowMs >= keptUntilMs) {
+        Progress own = sweeps.progress(sweep.run());
+        // A run that is paused doesn't use its reading, and must not spend the month's reads on new ones.
+        long keptMs = own.examined() == examinedAtReading ? MAX_PAUSE_MS : READING_KEPT_MS;
+        if (!hasReading || nowMs - readMs >= keptMs) {
             if (!isReading && nowMs >= nextReadMs) {
                 read(sweep);
             }
             return 0;
         }
-        Progress own = sweeps.progress(sweep.run());
         long spare = ceiling - amountOf(own, Fate.PAID) - amountOf(own, Fate.PENDING);
         int allowed = isMoreComing ? sweeps.affordable(sweep, spare, wanted) : wanted;
         if (allowed > 0) {
@@ -77,7 +81,7 @@ final class AvailableFunds {
                         sweep.run(),
                         sweep.currency());
             }
-            keptUntilMs = nowMs;
+            hasReading = false;
             nextReadMs = nowMs + pauseMs;
             pauseMs = Math.min(2 * pauseMs, MAX_PAUSE_MS);
         }
@@ -97,7 +101,7 @@ final class AvailableFunds {
     /** @param base what is to be added to the available balance */
     private void readInTurn(Sweep sweep, List<Shard> earlier, long base) {
         if (earlier.isEmpty()) {
-            line.balance(sweep.currency(), TIMEOUT_MS, balance -> take(balance, base), this::tryLater);
+            line.balance(sweep.currency(), TIMEOUT_MS, balance -> take(sweep, balance, base), this::tryLater);
             return;
         }
         Query query = new Query.OfFinance(Subject.SWEEP.of(sweep.run()));
@@ -111,11 +115,13 @@ final class AvailableFunds {
         });
     }
 
-    private void take(Connector.Balance balance, long base) {
+    private void take(Sweep sweep, Connector.Balance balance, long base) {
         isReading = false;
         ceiling = base + balance.available();
         isMoreComing = balance.pending() > 0;
-        keptUntilMs = reactor.loop().nowMs() + READING_KEPT_MS;
+        hasReading = true;
+        readMs = reactor.loop().nowMs();
+        examinedAtReading = sweeps.progress(sweep.run()).examined();
     }
 
     private void tryLater() {

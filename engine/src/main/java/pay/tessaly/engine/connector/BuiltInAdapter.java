@@ -184,8 +184,11 @@ final class BuiltInAdapter implements HttpGateway.Endpoint {
                 calls.search(
                         errand,
                         parameter(target, "reference"),
-                        found -> then.accept(
-                                json(json -> Json.objects(json, "operations", found, each -> connector.sealed(each).write(json)))));
+                        found -> then.accept(json(json -> Json.objects(
+                                json,
+                                "operations",
+                                found,
+                                each -> connector.sealed(each).write(json)))));
             }
             default ->
                 calls.read(

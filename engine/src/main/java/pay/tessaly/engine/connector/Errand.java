@@ -23,7 +23,7 @@ public final class Errand {
         /** It moved no money, but another copy may. */
         REJECTED(400),
         NO_SUCH_OPERATION(404),
-        /** The key answers only an error from now on, and the provider may still complete its operation. */
+        /** The call gets only an error from now on, and the provider or a person may still complete its operation. */
         KEY_SPOILED(500);
 
         final int status;

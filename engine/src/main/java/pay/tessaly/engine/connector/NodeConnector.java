@@ -1,7 +1,5 @@
 package pay.tessaly.engine.connector;
 
-import pay.tessaly.engine.secret.SealedLinks;
-import pay.tessaly.engine.secret.Seal;
 import java.net.URI;
 import java.util.List;
 import java.util.Map;
@@ -12,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.GatewayLinks;
 import pay.tessaly.engine.gateway.HttpGateway;
+import pay.tessaly.engine.secret.Seal;
+import pay.tessaly.engine.secret.SealedLinks;
 
 /** One node's {@link Connector}, with the little that its reactors share: the provider's clock, and the account that a key leads to. */
 public final class NodeConnector {
@@ -38,8 +38,9 @@ public final class NodeConnector {
      * @param dialer reaches the provider itself
      * @param mayStartEmpty whether the provider is a simulator, which may come back as another account
      */
-    public NodeConnector(Connector calls, GatewayLinks.Dialer dialer, List<Reactor> reactors, Seal seal, boolean mayStartEmpty) {
-this.seal = seal;
+    public NodeConnector(
+            Connector calls, GatewayLinks.Dialer dialer, List<Reactor> reactors, Seal seal, boolean mayStartEmpty) {
+        this.seal = seal;
         this.calls = calls;
         this.dialer = dialer;
         this.reactors = reactors;

@@ -1,7 +1,7 @@
 package pay.tessaly.engine.secret;
 
-import pay.tessaly.base.MalformedException;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.MalformedException;
 
 /**
  * Keeps a challenge's link out of logs, backups and archives, since a provider's may hold a secret with which its payment can be confirmed.

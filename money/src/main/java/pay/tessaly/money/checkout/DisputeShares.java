@@ -76,8 +76,7 @@ public record DisputeShares(Orchestrator shard) {
         if (!capture.hasRoomFor(asked.chargeback(), amounts)) {
             return Verdict.SHARES_DONT_FIT;
         }
-        shard.clawbacks()
-                .reviewMoved(checkout, capture, capture.move(asked.chargeback(), amounts), context);
+        shard.clawbacks().reviewMoved(checkout, capture, capture.move(asked.chargeback(), amounts), context);
         shard.refunding().restate(checkout.key(), context);
         context.effects()
                 .accepted(Act.of("chargeback.divided", asked.chargeback())

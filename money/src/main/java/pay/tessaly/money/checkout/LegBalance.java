@@ -25,8 +25,8 @@ public final class LegBalance implements Encodable {
     private static final int TAX_BESIDE_REFUNDS = 7;
     private static final int OPEN_DISPUTES = 8;
     private static final int DISPUTE_SHARES = 9;
-private static final int DISPUTE_STORY = 10;
-private static final int EARLY_REFUNDS = 11;
+    private static final int DISPUTE_STORY = 10;
+    private static final int EARLY_REFUNDS = 11;
 
     /** What the check of an upgrade from release 0.2 reads of a record. */
     public record Totals(
@@ -321,7 +321,9 @@ private static final int EARLY_REFUNDS = 11;
                 || allocatedRefunds > 0
                 || !reallocations.isEmpty()
                 || !openDisputes.all().isEmpty()
-                || !disputeShares.isEmpty() || !disputeStory.isEmpty() || !earlyRefunds.isEmpty()
+                || !disputeShares.isEmpty()
+                || !disputeStory.isEmpty()
+                || !earlyRefunds.isEmpty()
                 || past.restores() > 0;
         if (!capture.isEmpty() || mayBeUneven || hasFields) {
             out.text(capture)
@@ -346,8 +348,16 @@ private static final int EARLY_REFUNDS = 11;
                     .nested(
                             DISPUTE_SHARES,
                             disputeShares.isEmpty() ? null : to -> to.list(disputeShares, SharedCapture.Share::write))
-.nested(DISPUTE_STORY, disputeStory.isEmpty() ? null : to -> to.list(disputeStory, (each, list) -> list.number(each)))
-.nested(EARLY_REFUNDS, earlyRefunds.isEmpty() ? null : to -> to.list(earlyRefunds, SharedCapture.EarlyRefund::write))
+                    .nested(
+                            DISPUTE_STORY,
+                            disputeStory.isEmpty()
+                                    ? null
+                                    : to -> to.list(disputeStory, (each, list) -> list.number(each)))
+                    .nested(
+                            EARLY_REFUNDS,
+                            earlyRefunds.isEmpty()
+                                    ? null
+                                    : to -> to.list(earlyRefunds, SharedCapture.EarlyRefund::write))
                     .end();
         }
     }
@@ -375,8 +385,10 @@ private static final int EARLY_REFUNDS = 11;
             balance.evenedFee = in.number();
             balance.evenedTax = in.number();
             TaggedFields fields = TaggedFields.readIfAny(in, EARLY_REFUNDS);
-balance.disputeStory = requireNonNullElse(fields.nested(DISPUTE_STORY, list -> list.list(Decoder::number)), List.of());
-balance.earlyRefunds = requireNonNullElse(fields.nested(EARLY_REFUNDS, list -> list.list(SharedCapture.EarlyRefund::read)), List.of());
+            balance.disputeStory =
+                    requireNonNullElse(fields.nested(DISPUTE_STORY, list -> list.list(Decoder::number)), List.of());
+            balance.earlyRefunds = requireNonNullElse(
+                    fields.nested(EARLY_REFUNDS, list -> list.list(SharedCapture.EarlyRefund::read)), List.of());
             balance.disputeShares = requireNonNullElse(
                     fields.nested(DISPUTE_SHARES, list -> list.list(SharedCapture.Share::read)), List.of());
             balance.openDisputes =

@@ -116,7 +116,10 @@ final class SharedCapture {
 
     private long[] divideWin(long amount) {
         int dispute = disputeWonBy(amount);
-        return fill(amount, leg -> dispute < 0 ? 0 : share(leg, dispute).unwon, leg -> balanceOf(leg).disputed());
+        return fill(
+                amount,
+                leg -> dispute < 0 ? 0 : share(leg, dispute).unwon,
+                leg -> balanceOf(leg).disputed());
     }
 
     long[] divideAndSave(Clawbacks.Fact fact) {
@@ -300,7 +303,8 @@ final class SharedCapture {
         for (int leg : legs) {
             LegBalance balance = balanceOf(leg);
             List<Share> shares = new ArrayList<>(balance.disputeShares);
-            shares.set(dispute, new Share(chargeback, share(leg, dispute).unrefunded, amounts[leg], amounts[leg], true));
+            shares.set(
+                    dispute, new Share(chargeback, share(leg, dispute).unrefunded, amounts[leg], amounts[leg], true));
             balance.disputeShares = shares;
             balance.chargedBack += more[leg];
             listOpenDisputes(leg, dispute);
@@ -311,7 +315,8 @@ final class SharedCapture {
     boolean mayMove(String chargeback) {
         int dispute = numberOf(chargeback);
         return Arrays.stream(legs)
-                .allMatch(leg -> share(leg, dispute).unwon == share(leg, dispute).amount && !isAllocated(leg, chargeback));
+                .allMatch(leg ->
+                        share(leg, dispute).unwon == share(leg, dispute).amount && !isAllocated(leg, chargeback));
     }
 
     private boolean isAllocated(int leg, String chargeback) {

@@ -1,13 +1,10 @@
 package pay.tessaly.simulation.stripe;
 
-import pay.tessaly.http.Response;
-import pay.tessaly.http.Request;
-import pay.tessaly.simulation.world.Machine;
-import pay.tessaly.simulation.world.CardGateway;
-import java.net.URI;
-import java.util.ArrayList;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.URI;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
@@ -20,6 +17,11 @@ import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
+import pay.tessaly.simulation.world.CardGateway;
+import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
@@ -29,6 +31,7 @@ import tools.jackson.databind.JsonNode;
 /** What takes a cluster at Stripe a long time, or needs no faults of its nodes. */
 class QuietStripeTest {
     private static final long MINUTE_MS = 60_000;
+    private static final long DAY_MS = 86_400_000;
     private static final String ORDER =
             "{'shopper': 'u', 'currency': '%s', 'payment_method': 'pm_card_visa', 'legs': [{'seller': 's1', 'amount': 900, 'fee': 200}]}";
 
@@ -64,7 +67,7 @@ class QuietStripeTest {
     /** Stripe allows 10,000 a month, which is 13 an hour. */
     @Test
     void anIdleClusterStaysWithinItsReadsAndStillBooksADispute() {
-        World world = found(1, 86_400_000);
+        World world = found(1, DAY_MS);
         time.passMs(90 * MINUTE_MS);
         long before = reads(world);
         time.passMs(60 * MINUTE_MS);
@@ -95,7 +98,7 @@ class QuietStripeTest {
 
     @Test
     void aWonDisputeReturnsItsFee() {
-        World world = found(1, 86_400_000);
+        World world = found(1, DAY_MS);
         world.gateway().control("POST", "/sim/chargebacks", "{\"count\": 1}");
         assertReconciled(world, 0);
         assertThat(balance(world, "platform:gateway_fees")).isEqualTo(1556);
@@ -106,7 +109,7 @@ class QuietStripeTest {
 
     @Test
     void aRowWhoseOriginalIsForbiddenOpensABreakAndHoldsUpNoOther() {
-        World world = found(1, 86_400_000);
+        World world = found(1, DAY_MS);
         put(world, "/v1/sellers/s1/payouts/p?wait=9", "{'currency': 'USD', 'amount': 200}");
         world.gateway().setTerms("{\"forbidden\": [\"GET transfers/*\"]}");
         world.gateway().control("POST", "/sim/payout-returns", "{\"count\": 1}");
@@ -118,13 +121,7 @@ class QuietStripeTest {
     @Test
     void aStoredErrorThatIsCompletedLongAfterItsKeyIsForgottenPaysOnce() {
         World world = found(1, 2 * MINUTE_MS);
-        world.gateway().control("PUT", "/sim/breaches", "{\"error_completes_ms\": %d}".formatted(10 * MINUTE_MS));
-        world.gateway().setWeather(Weather.parse("{\"error_500_before\": 1}"));
-        List<String> paths = List.of("/v1/checkouts/c/refunds/r", "/v1/sellers/s1/payouts/p");
-        put(world, paths.getFirst(), "{'seller': 's1', 'amount': 100}");
-        put(world, paths.getLast(), "{'currency': 'USD', 'amount': 200}");
-        time.passMs(1000);
-        world.gateway().setWeather(Weather.INSTANT);
+        List<String> paths = storeErrors(world, 10 * MINUTE_MS);
         time.passMs(4 * MINUTE_MS);
         world.machines().forEach(machine -> {
             machine.kill();
@@ -136,9 +133,27 @@ class QuietStripeTest {
                         world.client().get(path).path("status").asString().equals("pending"));
 
         time.passMs(15 * MINUTE_MS);
-        assertThat(paths)
-                .map(path -> world.client().get(path).path("status").asString())
-                .containsExactly("succeeded", "paid");
+        assertPaidOnce(world, paths);
+    }
+
+    /** Asks for a refund and a payout, which each store a 500 that Stripe completes so much later. Returns their paths. */
+    private List<String> storeErrors(World world, long completesMs) {
+        world.gateway().control("PUT", "/sim/breaches", "{\"error_completes_ms\": %d}".formatted(completesMs));
+        world.gateway().setWeather(Weather.parse("{\"error_500_before\": 1}"));
+        List<String> paths = List.of("/v1/checkouts/c/refunds/r", "/v1/sellers/s1/payouts/p");
+        put(world, paths.getFirst(), "{'seller': 's1', 'amount': 100}");
+        put(world, paths.getLast(), "{'currency': 'USD', 'amount': 200}");
+        time.passMs(1000);
+        world.gateway().setWeather(Weather.INSTANT);
+        return paths;
+    }
+
+    private static String statusOf(World world, String path) {
+        return world.client().get(path).path("status").asString();
+    }
+
+    private static void assertPaidOnce(World world, List<String> paths) {
+        assertThat(paths).map(path -> statusOf(world, path)).containsExactly("succeeded", "paid");
         assertThat(world.gateway().operations())
                 .map(OperationRecord::type)
                 .containsOnlyOnce(OperationType.REFUND, OperationType.PAYOUT);
@@ -190,7 +205,7 @@ class QuietStripeTest {
 
     @Test
     void aChallengesLinkReachesTheShopAndIsSealedForEverythingElse() {
-        World world = found(1, 86_400_000);
+        World world = found(1, DAY_MS);
         List<String> givenToNodes = new ArrayList<>();
         world.gateway().onExchange(new CardGateway.Exchanges() {
             @Override
@@ -202,20 +217,64 @@ class QuietStripeTest {
             }
         });
         String order = ORDER.formatted("USD")
-                .replace("'pm_card_visa'", "'pm_card_authenticationRequired', 'three_d_secure': {'return_url': 'https://shop/'}");
-        String url = put(world, "/v1/checkouts/challenged?wait=9", order).body().at("/action/url").asString();
-        assertThat(world.client().get("/v1/events").findPath("action").path("url").asString())
+                .replace(
+                        "'pm_card_visa'",
+                        "'pm_card_authenticationRequired', 'three_d_secure': {'return_url': 'https://shop/'}");
+        String url = put(world, "/v1/checkouts/challenged?wait=9", order)
+                .body()
+                .at("/action/url")
+                .asString();
+        assertThat(world.client()
+                        .get("/v1/events")
+                        .findPath("action")
+                        .path("url")
+                        .asString())
                 .isEqualTo(url);
-        assertThat(world.gateway().control("POST", URI.create(url).getPath() + "/pass", "").status())
+        assertThat(world.gateway()
+                        .control("POST", URI.create(url).getPath() + "/pass", "")
+                        .status())
                 .isEqualTo(303);
         assertThat(givenToNodes)
                 .anyMatch(answer -> answer.contains("action_url"))
                 .noneMatch(answer -> answer.contains("/challenges/"));
     }
 
+    /** The nodes are down for most of the days, which spares the build from simulating them. */
+    @Test
+    void aStoredErrorThatIsCompletedThreeDaysLaterPaysOnce() {
+        World world = found(1, DAY_MS);
+        List<String> paths = storeErrors(world, 3 * DAY_MS);
+        for (int day = 1; day <= 3; day++) {
+            assertThat(paths).map(path -> statusOf(world, path)).containsOnly("pending");
+            world.machines().forEach(Machine::kill);
+            time.passMs(DAY_MS);
+            world.machines().forEach(Machine::start);
+            time.passMs(3 * MINUTE_MS);
+        }
+        assertPaidOnce(world, paths);
+    }
+
+    @Test
+    void aCaptureThatStripeFindsFaultWithKeepsItsHoldForAnOperator() {
+        World world = found(1, DAY_MS);
+        var refusal =
+                new Response(400, Headers.JSON, "{\"error\": {\"type\": \"invalid_request_error\"}}".getBytes(UTF_8));
+        world.gateway().intercept(request -> request.target().endsWith("/capture") ? refusal : null);
+        put(world, "/v1/checkouts/odd", ORDER.formatted("USD"));
+        time.passMs(2 * MINUTE_MS);
+        JsonNode waiting = world.client().get("/v1/stuck-checkouts").findPath("waiting");
+        assertThat(waiting.path("cause").asString()).isEqualTo("needs_operator");
+        assertThat(world.gateway().operations()).map(OperationRecord::type).doesNotContain(OperationType.VOID);
+
+        String word = "{\"reference\": %s, \"outcome\": \"failed\"}".formatted(waiting.at("/references/0"));
+        world.client().await("POST", "/v1/stuck-calls/settle", word);
+        time.passMs(MINUTE_MS);
+        assertThat(statusOf(world, "/v1/checkouts/odd")).isEqualTo("compensated");
+    }
+
     @Test
     void whatStripeCantDoIsRefusedByName() {
-        World world = found(2, 86_400_000);
+        World world = found(2, DAY_MS);
         assertThat(put(world, "/v1/checkouts/francs?wait=9", ORDER.formatted("CHF"))
                         .text("decline_code"))
                 .isEqualTo("currency_not_settled");
