@@ -79,6 +79,9 @@ final class ContinuityWatch implements Continuity {
     /** Whether it has seen for itself that a majority can't vouch for the past. Every peer that hears so falls into doubt too. */
     private boolean knowsOfGap;
 
+    /** Whether its doubt is only that of a newcomer with all that a running host had. Such a doubt is no sign of a restart. */
+    private boolean hasOnlyMoved;
+
     private boolean hasStarted;
     private boolean mayAccept;
     private boolean isTold;
@@ -116,6 +119,7 @@ final class ContinuityWatch implements Continuity {
             state = State.ASSURED;
         } else {
             warmUp.onJointStart();
+            hasOnlyMoved = passed.isWaived();
             doubt(passed.restsOnReports());
         }
     }
@@ -148,6 +152,7 @@ final class ContinuityWatch implements Continuity {
 
     private void assure() {
         state = State.ASSURED;
+        hasOnlyMoved = false;
         rollbacks.set(shard.id(), false);
         settledDoubts.clear();
         doubts.values().forEach(doubt -> settledDoubts.add(doubt.id));
@@ -222,7 +227,11 @@ final class ContinuityWatch implements Continuity {
         if (claim.isRequired()) {
             link.broadcast(
                     Kind.CONTINUITY,
-                    out -> out.choice(word).number(doubtId).flag(knowsOfGap).text(evidence));
+                    out -> out.choice(word)
+                            .number(doubtId)
+                            .flag(knowsOfGap)
+                            .text(evidence)
+                            .flag(hasOnlyMoved));
         }
     }
 
@@ -232,7 +241,10 @@ final class ContinuityWatch implements Continuity {
         // From an assured peer, that says whether it was a comparison that closed the gap.
         boolean isGapKnown = message.flag();
         switch (theirs) {
-            case DOUBTED -> onDoubt(from, id, isGapKnown);
+            case DOUBTED -> {
+                message.text();
+                onDoubt(from, id, isGapKnown, message.remaining() > 0 && message.flag());
+            }
             case ASSURED -> {
                 if (id == doubtId && !isAssured()) {
                     onPeer(from, true);
@@ -256,9 +268,14 @@ final class ContinuityWatch implements Continuity {
         }
     }
 
-    /** A replica that has run on may have lagged, so it falls into doubt too. */
-    private void onDoubt(int from, long id, boolean isGapKnown) {
-        doubts.put(from, new Doubt(id, loop.nowMs()));
+    /**
+     * A replica that has run on may have lagged, so it falls into doubt too once a majority has. Moved replicas don't count, or two
+     * moves within a second would hold the shard's payments until every feed is compared.
+     */
+    private void onDoubt(int from, long id, boolean isGapKnown, boolean hasMoved) {
+        if (!hasMoved) {
+            doubts.put(from, new Doubt(id, loop.nowMs()));
+        }
         assuredPeers.remove(from);
         long doubters = doubts.values().stream()
                 .filter(doubt -> !settledDoubts.contains(doubt.id) && loop.nowMs() - doubt.heardMs < WORD_STANDS_MS)

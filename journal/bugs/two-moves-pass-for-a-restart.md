@@ -1,0 +1,12 @@
+# two-moves-pass-for-a-restart
+
+**Found by** [the opening on separate machines](../where-the-time-goes.md), as a lost zone's replicas moved back. **Fixed.** Nothing was lost.
+
+**How it showed.** One shard held its requests for 2.5 s, and then refused them for about 3 s more, with "most of this shard's nodes have restarted". Beside a feed that was down, it would have waited for an operator.
+
+**Cause,** as the simulation showed it. A replica that has moved starts in doubt until its leader answers. The leader counted each doubt for a second, and took two for a majority that had restarted.
+The real run's logs don't record the doubts, so we can't prove that its shard took the same path.
+
+**Fix.** A newcomer that has all the promises of a running host says so, and isn't counted. To its peers that is as if the old host had fallen silent, which is always allowed.
+
+**Test.** `SuccessiveMovesTest`.
