@@ -15,7 +15,7 @@ plant predecessor-not-asked eviction-stories tier/SegmentReader 'mark.isEmpty()'
 plant search-skips-evicted eviction-stories search/Search '!unfetched.isEmpty()' false
 plant cold-read-silences-shard eviction-stories replica/FetchWait 'PATIENCE_MS = 500' 'PATIENCE_MS = 2500'
 plant hold-watch-meets-evicted tiered-faults gateway/SpareHolds 'catch (Evicted _)' 'catch (ArithmeticException _)'
-plant filling-child-evicts eviction-stories node/ShardStates 'state.ownership().isFilling()' false 'reconciliation.needsMending()' false
+plant filling-child-evicts eviction-stories checkout/OldRecords 'if (isFilling)' 'if (isFilling && checkout.returns.isEmpty())' 'return parkedUntilMs < nextDueMs' 'return isFilling || parkedUntilMs < nextDueMs'
 plant lost-failure-encloses-nothing eviction-stories part/EnclosingHistory '        enclose(checkout);' ''
 
 # The disk as a cache.

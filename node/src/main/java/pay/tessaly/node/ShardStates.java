@@ -78,19 +78,15 @@ public final class ShardStates {
         return new ShardState(parts, new EnclosingHistory(history), Ownership.WHOLE, effects);
     }
 
-    /**
-     * Null for a child that is filling, which doesn't know its parent's open refunds, and while an earlier release's bookings are being
-     * mended, which reads everything.
-     */
+    /** Null while an earlier release's bookings are being mended, which reads everything, and for a child that is filling below V0_7. */
     public static ShardHistory.@Nullable Evictable evictable(ShardState state) {
         Reconciliation reconciliation = state.part(ReconciliationPart.class).state();
-        if (state.ownership().isFilling()
-                || reconciliation.needsMending()
-                || !state.level().atLeast(FeatureLevel.V0_5)) {
+        FeatureLevel since = state.ownership().isFilling() ? FeatureLevel.V0_7 : FeatureLevel.V0_5;
+        if (reconciliation.needsMending() || !state.level().atLeast(since)) {
             return null;
         }
         return reconciliation.books() instanceof CheckoutBooks books
-                ? new OldRecords(books.shard())
+                ? new OldRecords(books.shard(), state.part(SplitState.class).pinnedFrom())
                 : OldEntries.of(state.part(Ledger.class));
     }
 }

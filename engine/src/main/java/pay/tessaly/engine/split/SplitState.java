@@ -149,6 +149,11 @@ public final class SplitState implements Part {
         return copiedUpTo;
     }
 
+    /** The command that takes over scans the history from the handover's first part on. */
+    public long pinnedFrom() {
+        return ownership.isFilling() && firstHandoverPart != NO_POSITION ? firstHandoverPart : Long.MAX_VALUE;
+    }
+
     long parkedHoldsTaken() {
         return parkedHoldsTaken;
     }

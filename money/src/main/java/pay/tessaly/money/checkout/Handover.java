@@ -25,7 +25,10 @@ public final class Handover implements Splitting {
     public boolean inherit(int kind, String key, Decoder value) {
         boolean isCheckout = kind == Stored.CHECKOUT || Stored.isParked(kind);
         if (isCheckout) {
-            shard.checkouts().inherit(kind, key, value);
+            boolean mayBeParked = !shard.level().atLeast(FeatureLevel.V0_7)
+                    || Stored.isParked(kind)
+                    || ParkedTimes.lastDueMs(Checkout.read(key, value.fork())) != ParkedTimes.NEVER_PARKED;
+            shard.checkouts().inherit(kind, key, value, mayBeParked);
         }
         return isCheckout;
     }

@@ -18,15 +18,22 @@ public final class OldRecords implements ShardHistory.Evictable {
     /** Below V0_7 only values leave. Commands there look keys up that they don't enclose, and searches can't wait for their pages. */
     private final boolean keysLeave;
 
+    /** Whether it is a child that is still copying its parent's history. */
+    private final boolean isFilling;
+
+    private final long pinnedFrom;
+
     /** No deadline of a parked checkout is before this. */
     private final long nextDueMs;
 
     private final PagesInUse deadlinePages;
 
-    /** The checkouts with open refunds, whose outcomes enclose nothing. A later refund restates its checkout, which then stays. */
+    /** The checkouts with open refunds, whose outcomes enclose nothing. A later refund restates its checkout in a new record. */
     private final Set<String> beingRefunded;
 
-    public OldRecords(Orchestrator shard) {
+    public OldRecords(Orchestrator shard, long pinnedFrom) {
+        this.pinnedFrom = pinnedFrom;
+        isFilling = shard.ownership().isFilling();
         ParkedSagas parked = shard.parkedHolds();
         keysLeave = shard.level().atLeast(FeatureLevel.V0_7);
         nextDueMs = Math.min(parked.nextDueMs(false), parked.nextDueMs(true));
@@ -40,19 +47,39 @@ public final class OldRecords implements ShardHistory.Evictable {
     @Override
     public boolean test(ShardHistory.Item record, Predicate<String> hasLater) {
         return switch (record.kind()) {
-            case Stored.CHECKOUT -> !beingRefunded.contains(record.key()) && !mayHideQueuedRecord(record);
+            case Stored.CHECKOUT -> isDoneWith(record);
+            case Stored.RESTATED -> keysLeave && (hasLater.test(record.key()) || isDoneWith(record));
             case Stored.ENDED_LEG, Stored.CHALLENGE_STEP, Stored.RELEASE_EVENT -> true;
             case Stored.PARKED, Stored.NEW_HOLD ->
                 hasLater.test(record.key())
                         || Checkout.read(record.key(), record.value()).dueMs() < nextDueMs;
             case Stored.SEARCH_PAGE -> keysLeave;
+            case Stored.COPIED_POSITIONS -> keysLeave && !isFilling;
             case Stored.DEADLINES -> keysLeave && !deadlinePages.has(record.position());
             default -> false;
         };
     }
 
-    /** A checkout that ends early leaves its deadline behind. The command that takes that must see that the parked record is hidden. */
-    private boolean mayHideQueuedRecord(ShardHistory.Item finished) {
-        return keysLeave && ParkedTimes.lastDueMs(Checkout.read(finished.key(), finished.value())) >= nextDueMs;
+    private boolean isDoneWith(ShardHistory.Item finished) {
+        if (beingRefunded.contains(finished.key())) {
+            return false;
+        }
+        if (!keysLeave) {
+            return true;
+        }
+        Checkout checkout = Checkout.read(finished.key(), finished.value());
+        long parkedUntilMs = ParkedTimes.lastDueMs(checkout);
+        if (isFilling) {
+            // Its parent's open refunds come only with the handover, and it looks a key up as it copies a record that may hide a parked
+            // one.
+            return checkout.returns.isEmpty() && parkedUntilMs == ParkedTimes.NEVER_PARKED;
+        }
+        // One that ends early leaves its deadline behind. The command that takes that must see that the parked record is hidden.
+        return parkedUntilMs < nextDueMs;
+    }
+
+    @Override
+    public long pinnedFrom() {
+        return pinnedFrom;
     }
 }

@@ -65,10 +65,14 @@ public final class EnclosingHistory implements ShardHistory {
     public void enclose(@Nullable String key) {
         Item item = encloses() && key != null ? history.find(key) : null;
         if (item != null
-                && (item.kind() == Stored.CHECKOUT || (enclosesRecords && item.kind() == Stored.RELEASE_EVENT))) {
+                && (item.kind() == Stored.CHECKOUT || (enclosesRecords && isLookedUpOnceGone(item.kind())))) {
             gathered.put(
                     item.position(), new Item(item.position(), item.next(), item.kind(), item.key(), item.value()));
         }
+    }
+
+    private static boolean isLookedUpOnceGone(int kind) {
+        return kind == Stored.RESTATED || kind == Stored.RELEASE_EVENT;
     }
 
     /** Forgets what was gathered for a command that wasn't committed. */

@@ -159,9 +159,13 @@ public final class Sagas<S extends Saga> implements Encodable {
         }
     }
 
-    /** Appends the copy of a final or parked saga's record. They must come in the order of the parent's history. */
-    public void inherit(int recordKind, String key, Decoder value) {
-        if (parked.contains(key)) {
+    /**
+     * Appends the copy of a final or parked saga's record. They must come in the order of the parent's history.
+     *
+     * @param mayBeParked false spares the look-up of an earlier record, which may have left the disk
+     */
+    public void inherit(int recordKind, String key, Decoder value, boolean mayBeParked) {
+        if (mayBeParked && parked.contains(key)) {
             parked.countWoken();
         }
         if (Stored.isParked(recordKind)) {
