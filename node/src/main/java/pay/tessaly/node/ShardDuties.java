@@ -1,5 +1,6 @@
 package pay.tessaly.node;
 
+import pay.tessaly.cluster.route.Answer;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -144,7 +145,7 @@ record ShardDuties(
 
     private record BackOffice(RunDriver runs, Verifier verifier) implements LedgerDuties {
         @Override
-        public Reply verify(Instruction.Verify asked) {
+        public Answer verify(Instruction.Verify asked) {
             return verifier.ask(asked.id(), asked.earlier());
         }
 

@@ -1,5 +1,7 @@
 package pay.tessaly.backoffice.verify;
 
+import pay.tessaly.cluster.route.Answer;
+import org.jspecify.annotations.Nullable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -42,6 +44,11 @@ final class Verification {
     private static final long MOVE_PAUSE_MS = 500;
 
     private static final int MAX_MOVE_PAUSES = 120;
+
+    // It asks again after a fault of the store, tells its callers if that goes on, and at last gives up its turn.
+    private static final long STORE_PAUSE_MS = 1000;
+    private static final long UNTOLD_STORE_WAIT_MS = 10_000;
+    private static final long MAX_STORE_WAIT_MS = 600_000;
 
     private record Seat(int replicaId, Shard.ReplicaAssignment assignment) {
         String name() {
@@ -98,6 +105,8 @@ final class Verification {
     private int replicasChecked;
     private int accounts;
     private int movePauses;
+    private @Nullable Answer storeFault;
+    private long storeFaultSinceMs;
     private boolean hasTurn;
     private boolean over;
 
@@ -185,13 +194,35 @@ final class Verification {
             compare(subject, checks);
             return;
         }
-        subject.replica.history(from, reactor.bulkhead().around(bytes -> {
-            if (bytes == null || bytes.length == 0) {
-                onSilence(subject.seat, "stopped answering at byte " + from, this::checkNext);
-            } else {
-                later(() -> read(subject, checks, new Records(bytes, from)));
-            }
-        }));
+        subject.replica.history(
+                from,
+                reactor.bulkhead().around(bytes -> {
+                    storeFault = null;
+                    if (bytes == null || bytes.length == 0) {
+                        onSilence(subject.seat, "stopped answering at byte " + from, this::checkNext);
+                    } else {
+                        later(() -> read(subject, checks, new Records(bytes, from)));
+                    }
+                }),
+                refusal -> awaitStore(refusal, () -> fetch(subject, checks, from)));
+    }
+
+    /** An outage of the store says nothing of the books, so it gives no verdict. */
+    private void awaitStore(Answer refusal, Runnable again) {
+        long nowMs = reactor.loop().nowMs();
+        storeFaultSinceMs = storeFault == null ? nowMs : storeFaultSinceMs;
+        storeFault = refusal;
+        if (nowMs - storeFaultSinceMs < MAX_STORE_WAIT_MS) {
+            reactor.loop().schedule(STORE_PAUSE_MS, () -> later(again));
+        } else {
+            stop();
+        }
+    }
+
+    /** The answer in place of the findings, while the store keeps it waiting or once it has given up for that. */
+    @Nullable
+    Answer refusal() {
+        return reactor.loop().nowMs() - storeFaultSinceMs >= UNTOLD_STORE_WAIT_MS ? storeFault : null;
     }
 
     private void read(Subject subject, Checks checks, Records records) {

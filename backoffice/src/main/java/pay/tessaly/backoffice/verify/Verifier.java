@@ -1,5 +1,6 @@
 package pay.tessaly.backoffice.verify;
 
+import pay.tessaly.cluster.route.Answer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
@@ -31,8 +32,10 @@ public final class Verifier {
     }
 
     /** Starts the verification unless it is known or another is running, and gives its findings so far. */
-    public Reply ask(String id, Head earlier) {
+    public Answer ask(String id, Head earlier) {
         List<Object> request = List.of(id, earlier);
+        // One that the store has stopped has no verdict, and begins again.
+        byRequest.values().removeIf(each -> each.isOver() && each.refusal() != null);
         Verification verification = byRequest.get(request);
         if (verification == null && byRequest.values().stream().allMatch(Verification::isOver)) {
             if (byRequest.size() == MAX_REMEMBERED) {
@@ -42,7 +45,9 @@ public final class Verifier {
             byRequest.put(request, verification);
             verification.start();
         }
-        return Reply.of(verification == null ? Findings.WAITING : verification.findings());
+        Answer refusal = (verification == null ? byRequest.lastEntry().getValue() : verification).refusal();
+        Findings findings = verification == null ? Findings.WAITING : verification.findings();
+        return refusal != null ? refusal : Answer.ok(Reply.of(findings)::writeReply);
     }
 
     public void end() {

@@ -10,6 +10,8 @@ final class FetchWait {
     /** Less than a router's patience. After that it would take the shard for silent, and hold new checkouts back too. */
     private static final long PATIENCE_MS = 500;
 
+    private static final String NEEDS_STORE = "this needs old history from the archive's store, but ";
+
     private final Consumer<Answer> reply;
     private boolean isWaiting;
     private boolean isLate;
@@ -43,6 +45,10 @@ final class FetchWait {
     }
 
     static Answer refusal(String storeFault) {
-        return Answer.unavailable("this needs old history from the archive's store, but " + storeFault);
+        return Answer.unavailable(NEEDS_STORE + storeFault);
+    }
+
+    static boolean isRefusal(Answer answer) {
+        return answer instanceof Answer.Refused refused && refused.detail().startsWith(NEEDS_STORE);
     }
 }

@@ -27,6 +27,17 @@ public record RemoteReplica(Router router, int shard, String address) {
         fetch(out -> out.number(Export.HISTORY).number(from), then);
     }
 
+    /** @param onStoreFault is given the refusal instead, if the records are evicted and can't be fetched just now */
+    public void history(long from, Consumer<byte @Nullable []> then, Consumer<Answer> onStoreFault) {
+        router.fetch(shard, address, out -> out.number(Export.HISTORY).number(from), answer -> {
+            if (FetchWait.isRefusal(answer)) {
+                onStoreFault.accept(answer);
+            } else {
+                then.accept(answer instanceof Answer.Ok ok ? ok.bytes() : null);
+            }
+        });
+    }
+
     /** Like {@link #history}, for a reader that goes on from where each piece ends. The replica reads ahead for it. */
     public void historyInTurn(long from, Consumer<byte @Nullable []> then) {
         history(from, Export.PIECE_BYTES, then);

@@ -1,5 +1,6 @@
 package pay.tessaly.engine.leader;
 
+import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.money.saga.Reply;
@@ -11,7 +12,7 @@ public interface LedgerDuties {
         LedgerDuties start(Leader leader, RunGate gate);
     }
 
-    Reply verify(Instruction.Verify asked);
+    Answer verify(Instruction.Verify asked);
 
     void tick();
 

@@ -142,7 +142,7 @@ public final class LedgerLeader extends SagaLeader {
     }
 
     @Override
-    Reply verify(Instruction.Verify asked) {
+    Answer verify(Instruction.Verify asked) {
         return duties.verify(asked);
     }
 

@@ -238,13 +238,13 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
                 context.meters().log().trace(key, traceId);
                 reply.accept(OK);
             }
-            case Instruction.Verify asked -> reply.accept(Answer.ok(verify(asked)::writeReply));
+            case Instruction.Verify asked -> reply.accept(verify(asked));
         }
     }
 
     /** Only a ledger shard has a journal. */
-    Reply verify(Instruction.Verify asked) {
-        return Verdict.NOT_FOUND;
+    Answer verify(Instruction.Verify asked) {
+        return Answer.ok(Verdict.NOT_FOUND::writeReply);
     }
 
     @Override
