@@ -4,7 +4,7 @@
 # Old history that leaves the local disks.
 plant evicted-unread eviction-stories tier/SegmentReader 'Arrays.equals(found.get(), records)' 'records.length > 0'
 plant evicted-before-checkpoint eviction-stories tier/Outliner 'store.afterCheckpoint(() -> {' 'reactor.loop().execute(() -> {'
-plant open-hold-evicted eviction-stories checkout/OldRecords 'hasLater.test(record.key())' true
+plant open-hold-evicted eviction-stories checkout/OldRecords 'hasOther.test(record.key())' true
 plant refund-encloses-nothing eviction-stories leader/CheckoutLeader 'encloseUnlessOpen(Subjects.of(command));' ''
 plant repeat-encloses-nothing eviction-stories leader/CheckoutLeader 'context.history().enclose(submit.id());' ''
 plant chargeback-encloses-nothing eviction-stories reconcile/CheckoutsRead 'Stream.of(fact.parent().owner())' 'Stream.empty()'
@@ -29,3 +29,14 @@ plant copied-index-not-cut cache-stories store/IndexRun 'KeyHash.position(entrie
 plant bare-outline-indexed cache-stories store/HistoryFile 'outline.form() == Outline.Form.BARE' false
 plant backup-fetches-evicted cache-stories store/FileCopies 'outline.from() == at &&' 'false &&'
 plant outline-never-thinned cache-stories store/OutlineMaker 'dropsKeys || thinned.length' 'dropsKeys && thinned.length'
+
+# What commands may read of it, and what readers do without it.
+plant pending-sale-evicted pending pending/SettledLegs 'compareTo(lastTold) <= 0' 'compareTo(lastTold) != 0'
+plant uncalled-sale-evicted old-books pending/SettledLegs 'hasOther.test(FundsRecords.keyOfChange(sold.leg()))' true
+plant uncalled-order-evicted old-books checkout/OldRecords 'ReleaseEvents.awaitsCall(checkout, hasOther)' false
+plant refund-fetches-its-sale old-books pending/PlainLegs 'history::readIfAtHand' 'history::read'
+plant repeated-release-commits old-books leader/LedgerLeader 'repeat == null ? Decision.COMMIT' 'true ? Decision.COMMIT'
+plant outage-fails-verify old-books replica/RemoteReplica 'FetchWait.isRefusal(answer)' false
+plant hiding-record-evicted challenges checkout/OldRecords 'return parkedUntilMs < nextDueMs' 'return true'
+plant payout-reads-old-sales gateway-failover journal/GatewayFunds 'seller != null && storesHomes()' false
+plant refund-entry-evicted pending ledger/OldEntries '!mayConcernLaterSale(EntryRecord.read(record).entry())' true

@@ -53,8 +53,8 @@ public interface ShardHistory {
      */
     @FunctionalInterface
     interface Evictable {
-        /** @param hasLater whether a record with that key follows this one. It says false if it can't tell */
-        boolean test(Item record, Predicate<String> hasLater);
+        /** @param hasOther whether a record has that key. For this record's own key, only a later one counts. It says false if it can't tell */
+        boolean test(Item record, Predicate<String> hasOther);
 
         /** Every record from this position on must stay, since commands scan there. */
         default long pinnedFrom() {

@@ -1,6 +1,5 @@
 package pay.tessaly.node;
 
-import pay.tessaly.cluster.route.Answer;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -18,6 +17,7 @@ import pay.tessaly.backoffice.reconcile.ReconciliationPart;
 import pay.tessaly.backoffice.search.SearchDuty;
 import pay.tessaly.backoffice.search.StoredRuns;
 import pay.tessaly.backoffice.verify.Verifier;
+import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.connector.LogDuty;
 import pay.tessaly.engine.connector.TransactionLog;
@@ -41,7 +41,6 @@ import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.part.AuditLog;
 import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.part.ShardState;
-import pay.tessaly.money.saga.Reply;
 
 /**
  * What the leader of each kind of shard does for the parts that {@link ShardStates} lists.

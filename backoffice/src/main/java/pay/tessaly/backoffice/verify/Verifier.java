@@ -1,10 +1,10 @@
 package pay.tessaly.backoffice.verify;
 
-import pay.tessaly.cluster.route.Answer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.Semaphore;
+import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.query.Head;

@@ -104,12 +104,12 @@ final class KeyIndex {
         return isCold;
     }
 
-    /** For the worker, which needs no lock. */
-    boolean hasLater(Item item, String wanted, LongFunction<String> keyAt) {
+    /** See {@link pay.tessaly.base.ShardHistory.Evictable#test}. It is for the worker, which needs no lock. */
+    boolean hasOther(Item item, String wanted, LongFunction<String> keyAt) {
         return search(
                         wanted,
                         hashing.of(wanted),
-                        (key, _, position) -> position > item.position()
+                        (key, _, position) -> (position > item.position() || !key.equals(item.key()))
                                         && keyAt.apply(position).equals(key)
                                 ? item
                                 : null)

@@ -169,7 +169,7 @@ public final class OutlineMaker {
 
     private Predicate<Item> leaving(Evictable rule) {
         KeyIndex index = file.get().index();
-        return item -> rule.test(item, key -> index.hasLater(item, key, this::keyAt));
+        return item -> rule.test(item, key -> index.hasOther(item, key, this::keyAt));
     }
 
     /** For a record that is indexed. It is empty if that has left the disk. */

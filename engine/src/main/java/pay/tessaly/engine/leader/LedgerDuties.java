@@ -3,7 +3,6 @@ package pay.tessaly.engine.leader;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.query.Instruction;
-import pay.tessaly.money.saga.Reply;
 
 /** The back office's work that a ledger shard's leader carries: payout runs and verification. */
 public interface LedgerDuties {

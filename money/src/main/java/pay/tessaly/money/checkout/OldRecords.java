@@ -45,13 +45,14 @@ public final class OldRecords implements ShardHistory.Evictable {
 
     /** A parked record is done with once it is hidden, or its deadline was taken. A restore, which has no index yet, can tell only the second. */
     @Override
-    public boolean test(ShardHistory.Item record, Predicate<String> hasLater) {
+    public boolean test(ShardHistory.Item record, Predicate<String> hasOther) {
         return switch (record.kind()) {
-            case Stored.CHECKOUT -> isDoneWith(record);
-            case Stored.RESTATED -> keysLeave && (hasLater.test(record.key()) || isDoneWith(record));
-            case Stored.ENDED_LEG, Stored.CHALLENGE_STEP, Stored.RELEASE_EVENT -> true;
+            case Stored.CHECKOUT -> isDoneWith(record, hasOther);
+            case Stored.RESTATED -> keysLeave && (hasOther.test(record.key()) || isDoneWith(record, hasOther));
+            case Stored.ENDED_LEG, Stored.CHALLENGE_STEP -> true;
+            case Stored.RELEASE_EVENT -> !keysLeave || !ReleaseEvents.endsWaitForCall(record);
             case Stored.PARKED, Stored.NEW_HOLD ->
-                hasLater.test(record.key())
+                hasOther.test(record.key())
                         || Checkout.read(record.key(), record.value()).dueMs() < nextDueMs;
             case Stored.SEARCH_PAGE -> keysLeave;
             case Stored.COPIED_POSITIONS -> keysLeave && !isFilling;
@@ -60,7 +61,7 @@ public final class OldRecords implements ShardHistory.Evictable {
         };
     }
 
-    private boolean isDoneWith(ShardHistory.Item finished) {
+    private boolean isDoneWith(ShardHistory.Item finished, Predicate<String> hasOther) {
         if (beingRefunded.contains(finished.key())) {
             return false;
         }
@@ -68,13 +69,18 @@ public final class OldRecords implements ShardHistory.Evictable {
             return true;
         }
         Checkout checkout = Checkout.read(finished.key(), finished.value());
+        if (ReleaseEvents.awaitsCall(checkout, hasOther)) {
+            return false;
+        }
         long parkedUntilMs = ParkedTimes.lastDueMs(checkout);
         if (isFilling) {
-            // Its parent's open refunds come only with the handover, and it looks a key up as it copies a record that may hide a parked
+            // Its parent's open refunds come only with the handover, and it looks a key up as it copies a record that
+            // may hide a parked
             // one.
             return checkout.returns.isEmpty() && parkedUntilMs == ParkedTimes.NEVER_PARKED;
         }
-        // One that ends early leaves its deadline behind. The command that takes that must see that the parked record is hidden.
+        // One that ends early leaves its deadline behind. The command that takes that must see that the parked record
+        // is hidden.
         return parkedUntilMs < nextDueMs;
     }
 

@@ -1,6 +1,7 @@
 package pay.tessaly.money.checkout;
 
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import pay.tessaly.base.Decoder;
@@ -10,6 +11,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.HashRange;
 import pay.tessaly.base.HashSlice;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.journal.Deferral;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.LegId;
 import pay.tessaly.money.part.CopiedPositions;
@@ -88,15 +90,40 @@ public final class ReleaseEvents implements Part, Splitting {
         if (hasKeys && history.find(leg.key(KEY_SIGN)) != null) {
             return true;
         }
-        if (recent.isEmpty()) {
+        if (!recent.isEmpty() && !recentBeside(released).add(released)) {
+            return true;
+        }
+        if (recent.isEmpty() || !released.deferral().hasTime()) {
             history.append(Stored.RELEASE_EVENT, leg.key(KEY_SIGN), released::writeEvent);
-        } else if (recentBeside(released).add(released)) {
+        } else {
             history.append(Stored.RELEASE_EVENT, ShardHistory.NO_KEY, out -> {
                 leg.write(out);
                 released.writeEvent(out);
             });
         }
         return true;
+    }
+
+    /**
+     * Whether a sold leg's funds are pending until a call. That call reads the checkout, which therefore stays on the disk. Only the
+     * events of such legs still have keys, to tell this.
+     */
+    static boolean awaitsCall(Checkout checkout, Predicate<String> hasRecord) {
+        Order order = checkout.order();
+        for (int leg = 0; leg < order.legCount(); leg++) {
+            if (Deferral.UNTIL_RELEASE.equals(order.deferral(leg))
+                    && checkout.isSold(leg)
+                    && !hasRecord.test(
+                            new LegId(checkout.key(), order.legs().get(leg).seller()).key(KEY_SIGN))) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Whether {@link #awaitsCall} looks for this event. */
+    static boolean endsWaitForCall(ShardHistory.Item event) {
+        return !event.key().isEmpty() && !Funds.in(event).deferral().hasTime();
     }
 
     private RecentReleases recentBeside(Funds released) {

@@ -23,17 +23,17 @@ public record OldEntries(SettledLegs legs) implements ShardHistory.Evictable {
     }
 
     @Override
-    public boolean test(ShardHistory.Item record, Predicate<String> hasLater) {
+    public boolean test(ShardHistory.Item record, Predicate<String> hasOther) {
         return switch (record.kind()) {
             case Stored.JOURNAL_ENTRY, Stored.ENTRY_OF_UUID ->
                 !mayConcernLaterSale(EntryRecord.read(record).entry());
-            case Stored.DEFERRED_SALE -> legs.isDoneWith(record, hasLater);
+            case Stored.DEFERRED_SALE -> legs.isDoneWith(record, hasOther);
             // The key overrules the leg's sale, so a refund must be able to find it.
             case Stored.RELEASE -> record.key().isEmpty();
             case Stored.DEFERRAL, Stored.SEAL -> true;
             case Stored.DEADLINES, Stored.SHORT_DEADLINES ->
                 !legs.deadlinePages().has(record.position());
-            case Stored.SELLER_ACCOUNTS -> hasLater.test(record.key());
+            case Stored.SELLER_ACCOUNTS -> hasOther.test(record.key());
             default -> false;
         };
     }

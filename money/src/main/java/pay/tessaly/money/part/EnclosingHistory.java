@@ -64,8 +64,7 @@ public final class EnclosingHistory implements ShardHistory {
      */
     public void enclose(@Nullable String key) {
         Item item = encloses() && key != null ? history.find(key) : null;
-        if (item != null
-                && (item.kind() == Stored.CHECKOUT || (enclosesRecords && isLookedUpOnceGone(item.kind())))) {
+        if (item != null && (item.kind() == Stored.CHECKOUT || (enclosesRecords && isLookedUpOnceGone(item.kind())))) {
             gathered.put(
                     item.position(), new Item(item.position(), item.next(), item.kind(), item.key(), item.value()));
         }

@@ -14,10 +14,10 @@ import pay.tessaly.money.saga.PagesInUse;
  */
 public record SettledLegs(long toldUpTo, Deadline lastTold, long nextKeyedMs, PagesInUse deadlinePages) {
     /** Whether no command will read this deferred sale again. One with a time is read then, even if a call has released it. */
-    public boolean isDoneWith(ShardHistory.Item sale, Predicate<String> hasLater) {
+    public boolean isDoneWith(ShardHistory.Item sale, Predicate<String> hasOther) {
         Funds sold = Funds.in(sale);
         if (!sold.deferral().hasTime()) {
-            return hasLater.test(FundsRecords.keyOfChange(sold.leg()));
+            return hasOther.test(FundsRecords.keyOfChange(sold.leg()));
         }
         long dueMs = sold.deferral().payableAtMs();
         return PlainLegs.isPlainSale(sale)

@@ -101,16 +101,21 @@ final class EvictedOrders {
     private static boolean isEvicted(String id, int shard, Machine machine) {
         Inspection replica = machine.inspect(shard);
         long position = replica == null ? 0 : positionOf(id, replica.history());
-        Disk disk = machine.disk();
-        String folder = "shards/" + shard;
         return position > 0
-                && disk.list(folder + "/outlines").stream()
-                        .anyMatch(name -> !name.endsWith(".unevicted") && covers(name, position))
-                && disk.list(folder + "/segments").stream().noneMatch(name -> covers(name, position))
+                && isEvicted(position, shard, machine)
                 && !new String(
-                                disk.read(folder + "/history", position, RECORD_START_BYTES),
+                                machine.disk().read("shards/" + shard + "/history", position, RECORD_START_BYTES),
                                 StandardCharsets.ISO_8859_1)
                         .contains(id);
+    }
+
+    /** It goes by the files, since a read would keep the record in the replica's memory. */
+    static boolean isEvicted(long position, int shard, Machine machine) {
+        Disk disk = machine.disk();
+        String folder = "shards/" + shard;
+        return disk.list(folder + "/outlines").stream()
+                        .anyMatch(name -> !name.endsWith(".unevicted") && covers(name, position))
+                && disk.list(folder + "/segments").stream().noneMatch(name -> covers(name, position));
     }
 
     /** Of its last record, or of the start of that one's page, or 0. */

@@ -100,11 +100,11 @@ public final class DeclaredReads implements StateMachine {
         return commandStart != 0
                 && inForce != null
                 && item.position() < inForce.end
-                && (item.local() == null || inForce.evictable.test(item.fork(), key -> hasLater(item, key)));
+                && (item.local() == null || inForce.evictable.test(item.fork(), key -> hasOther(item, key)));
     }
 
-    private boolean hasLater(ShardHistory.Item item, String key) {
-        ShardHistory.Item later = history.find(key, item.next());
+    private boolean hasOther(ShardHistory.Item item, String key) {
+        ShardHistory.Item later = history.find(key, key.equals(item.key()) ? item.next() : 0);
         return later != null && later.position() < commandStart;
     }
 
