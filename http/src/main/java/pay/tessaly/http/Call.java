@@ -4,7 +4,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A client's call, from the moment it is sent until its one callback. Over HTTP/2 it is its own stream, but for the time that it is among the {@link RestingCalls}. */
+/** A client's call, from the moment it is sent until its one callback. Over HTTP/2 it is its own stream, but for the time that it is among the {@link RestingStreams}. */
 final class Call extends Http2Stream {
     final long deadlineNs;
     boolean isHead;

@@ -18,7 +18,7 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
 
     private final Origin origin;
     private final Owner owner;
-    private final RestingCalls resting;
+    private final RestingStreams resting;
     private int streamsMax;
     private int nextStreamId = 1;
     private boolean opening = true;
@@ -36,7 +36,7 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
         super(channel, usesHuffman);
         this.origin = origin;
         this.owner = owner;
-        resting = new RestingCalls(guard, call -> streams.put(call.id, call));
+        resting = new RestingStreams(guard, call -> streams.put(call.id, call));
     }
 
     @Override

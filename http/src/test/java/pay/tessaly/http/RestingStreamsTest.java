@@ -11,12 +11,12 @@ import java.util.function.Consumer;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class RestingCallsTest {
+class RestingStreamsTest {
     private static final Ticket.Office<String> OFFICE = (_, _, _, _) -> {};
 
     private final Map<Integer, Call> asleep = new HashMap<>();
     private final List<Integer> woken = new ArrayList<>();
-    private final RestingCalls resting = new RestingCalls(Runnable::run, call -> {
+    private final RestingStreams resting = new RestingStreams(Runnable::run, call -> {
         Call added = asleep.remove(call.id);
         assertThat(List.of(call.deadlineNs, call.isHead, call.onResponse()))
                 .isEqualTo(List.of(added.deadlineNs, added.isHead, added.onResponse()));

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * that its stream's id gives. So the collector has nothing to copy for it, and finding it takes no chain of cache misses. It becomes
  * a {@link Call} again when it is woken.
  */
-final class RestingCalls {
+final class RestingStreams {
     /** Calls take uneven times, and with this much room few of them outlast a lap. */
     private static final int ROWS_FOR_A_CALL = 2;
 
@@ -34,7 +34,7 @@ final class RestingCalls {
     private int size;
 
     /** @param onWoken takes each call that stops resting */
-    RestingCalls(Executor guard, Consumer<Call> onWoken) {
+    RestingStreams(Executor guard, Consumer<Call> onWoken) {
         this.guard = guard;
         this.onWoken = onWoken;
     }
