@@ -194,12 +194,10 @@ public abstract class NodeCommand implements Callable<Integer> {
         }
     }
 
-    private static HttpClient client(EventLoop loop, URI url, Protocol protocol) {
-        return new HttpClient(loop, url, null, protocol, Fatal::runOrHalt);
-    }
-
     private static HttpGateway.Endpoint endpoint(EventLoop loop, URI url, Protocol protocol) {
-        return new Connected(client(loop, url, protocol));
+        var client = new HttpClient(loop, url, null, protocol, Fatal::runOrHalt);
+        client.onDial(ReactorIo::ofGateway);
+        return new Connected(client);
     }
 
     private static void leave(Running running) {
