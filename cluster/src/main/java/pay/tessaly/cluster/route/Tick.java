@@ -4,7 +4,7 @@ import java.util.ArrayDeque;
 import pay.tessaly.cluster.host.Loop;
 
 /**
- * The beat of a busy reactor. Once a tick it reads its clients and the gateway, takes the shards' answers, and then starts
+ * The beat of a busy reactor. Once a tick it takes the shards' answers, reads its clients and the gateway, and then starts
  * the rounds of all its leaders. So each socket is read and written once, and the rounds share their packets and their sync.
  *
  * <p>Raft's messages never wait, nor does anything that has been sent. So a round that has started runs at full speed, and a
@@ -75,8 +75,14 @@ public final class Tick {
         long nextMs = nextMs();
         boolean goesOn = HYSTERESIS * messages.perS(loop.nowMs()) >= BUSY_MESSAGES_PER_S;
         boolean gathers = goesOn && lateMs < PERIOD_MS;
-        loop.serveHttp(gathers);
         runAll(answers);
+        // A task, so that the answers are sent first. They acknowledge the requests that wait in the same sockets, where reading
+        // those would send a segment for that alone.
+        loop.execute(() -> read(nextMs, goesOn, gathers));
+    }
+
+    private void read(long nextMs, boolean goesOn, boolean gathers) {
+        loop.serveHttp(gathers);
         // A timer, so that the loop first forwards the new calls, and reads those that its peers have forwarded.
         loop.schedule(0, () -> {
             ticking = goesOn;
