@@ -62,7 +62,6 @@ final class Dialer {
     private long handshakeMs;
 
     private @Nullable DomainSocketAddress domainSocket;
-    private Consumer<Channel> onDial = _ -> {};
 
     Dialer(
             EventLoop loop,
@@ -97,10 +96,6 @@ final class Dialer {
     void divertTo(DomainSocketAddress socket) {
         domainSocket = socket;
         proxy = null;
-    }
-
-    void onDial(Consumer<Channel> listener) {
-        onDial = listener;
     }
 
     /** Calls one of the two back later, on the loop. */
@@ -144,7 +139,6 @@ final class Dialer {
         ChannelFuture connecting = open(address, tunnel);
         Channel channel = connecting.channel();
         files.hold(channel);
-        onDial.accept(channel);
         Consumer<Throwable> tryNext = cause -> {
             addresses.passOver(address);
             if (untried.size() > 1) {

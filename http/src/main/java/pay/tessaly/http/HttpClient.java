@@ -196,11 +196,6 @@ public final class HttpClient implements AutoCloseable {
         usesHuffman = isOn;
     }
 
-    /** The listener is shown each new channel before that is connected. */
-    public void onDial(Consumer<Channel> listener) {
-        dialer.onDial(listener);
-    }
-
     /** For the connections that it opens from now on. */
     public void setGreatestAge(Duration age) {
         greatestAgeNs = age.toNanos();

@@ -194,10 +194,12 @@ public abstract class NodeCommand implements Callable<Integer> {
         }
     }
 
+    private static HttpClient client(EventLoop loop, URI url, Protocol protocol) {
+        return new HttpClient(loop, url, null, protocol, Fatal::runOrHalt);
+    }
+
     private static HttpGateway.Endpoint endpoint(EventLoop loop, URI url, Protocol protocol) {
-        var client = new HttpClient(loop, url, null, protocol, Fatal::runOrHalt);
-        client.onDial(ReactorIo::ofGateway);
-        return new Connected(client);
+        return new Connected(client(loop, url, protocol));
     }
 
     private static void leave(Running running) {

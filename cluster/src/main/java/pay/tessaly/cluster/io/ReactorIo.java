@@ -13,47 +13,28 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.ThreadAwareExecutor;
 import java.util.Collections;
 import java.util.Objects;
-import java.util.EnumMap;
-import java.util.Map;
+import java.util.Set;
 import java.util.WeakHashMap;
 
 /**
- * A reactor's sockets, in epoll sets: one of them all, and one for each {@link Kind}. While it waits on its peers' set, what
+ * A reactor's sockets, in two epoll sets: one of them all, and one of its peers' alone. While it waits on the second, what
  * clients and the gateway send gathers in the kernel, and wakes nobody.
  */
 public final class ReactorIo implements IoHandler {
-    private enum Kind {
-        PEER,
-        GATEWAY,
-        OTHER
-    }
-
-    /**
-     * A connection holds a thousand calls, so a busy node has dozens, and each brings a few answers in a tick. Reading one costs
-     * more than its answers do. Once so many have answers together, they are read at every second tick.
-     */
-    static final int MANY_GATEWAY_SOCKETS = 8;
-
     private static final ThreadLocal<ReactorIo> OF_THREAD = new ThreadLocal<>();
 
     /** Netty shows a handler no channel, but only its {@link Channel#unsafe}, as the handle. */
-    private static final Map<Object, Kind> KINDS = Collections.synchronizedMap(new WeakHashMap<>());
+    private static final Set<Object> OF_PEERS =
+            Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
 
     private final IoHandler all;
-    private final Map<Kind, IoHandler> byKind = new EnumMap<>(Kind.class);
+    private final IoHandler peers;
     private Runnable beforeWait = () -> {};
     private boolean holdsHttp;
-    private boolean skipsGateways;
 
     private ReactorIo(ThreadAwareExecutor loop) {
         all = EpollIoHandler.newFactory().newHandler(loop);
-        for (Kind kind : Kind.values()) {
-            byKind.put(kind, EpollIoHandler.newFactory().newHandler(loop));
-        }
-    }
-
-    private IoHandler setOf(Kind kind) {
-        return Objects.requireNonNull(byKind.get(kind));
+        peers = EpollIoHandler.newFactory().newHandler(loop);
     }
 
     public static EventLoopGroup newLoops(String name, int count) {
@@ -62,13 +43,7 @@ public final class ReactorIo implements IoHandler {
 
     /** The channel, which must not have started to read, will never be held. */
     static <T extends Channel> T ofPeer(T channel) {
-        KINDS.put(channel.unsafe(), Kind.PEER);
-        return channel;
-    }
-
-    /** For a channel that has not started to read. */
-    public static <T extends Channel> T ofGateway(T channel) {
-        KINDS.put(channel.unsafe(), Kind.GATEWAY);
+        OF_PEERS.add(channel.unsafe());
         return channel;
     }
 
@@ -76,8 +51,7 @@ public final class ReactorIo implements IoHandler {
     static void serveHttp(boolean thenHold) {
         ReactorIo io = Objects.requireNonNull(OF_THREAD.get());
         io.holdsHttp = thenHold;
-        io.setOf(Kind.OTHER).run(new NoWait());
-        io.skipsGateways = !io.skipsGateways && io.setOf(Kind.GATEWAY).run(new NoWait()) >= MANY_GATEWAY_SOCKETS;
+        io.all.run(new NoWait());
     }
 
     /** It acts on the calling reactor. */
@@ -89,13 +63,13 @@ public final class ReactorIo implements IoHandler {
     public void initialize() {
         OF_THREAD.set(this);
         all.initialize();
-        byKind.values().forEach(IoHandler::initialize);
+        peers.initialize();
     }
 
     @Override
     public int run(IoHandlerContext context) {
         beforeWait.run();
-        return (holdsHttp ? setOf(Kind.PEER) : all).run(context);
+        return (holdsHttp ? peers : all).run(context);
     }
 
     @Override
@@ -107,7 +81,7 @@ public final class ReactorIo implements IoHandler {
     @Override
     public void wakeup() {
         all.wakeup();
-        setOf(Kind.PEER).wakeup();
+        peers.wakeup();
     }
 
     @Override
@@ -123,22 +97,18 @@ public final class ReactorIo implements IoHandler {
     @Override
     public void destroy() {
         all.destroy();
-        byKind.values().forEach(IoHandler::destroy);
+        peers.destroy();
     }
 
     private final class Registration implements IoRegistration {
         private final IoHandle handle;
         private final IoRegistration inAll;
-
-        private final Map<Kind, IoRegistration> inSets = new EnumMap<>(Kind.class);
-        private Kind kind = Kind.OTHER;
+        private final IoRegistration inPeers;
 
         Registration(IoHandle handle) throws Exception {
             this.handle = handle;
             inAll = all.register(handle);
-            for (Kind each : Kind.values()) {
-                inSets.put(each, setOf(each).register(handle));
-            }
+            inPeers = peers.register(handle);
         }
 
         @Override
@@ -149,13 +119,10 @@ public final class ReactorIo implements IoHandler {
 
         @Override
         public long submit(IoOps ops) {
-            // A socket enters a set only when it asks for events there. An accepted one does so before its kind is known.
-            Kind known = KINDS.getOrDefault(handle, Kind.OTHER);
-            if (known != kind) {
-                Objects.requireNonNull(inSets.get(kind)).cancel();
-                kind = known;
+            // A socket enters a set only when it first asks for events there.
+            if (OF_PEERS.contains(handle)) {
+                inPeers.submit(ops);
             }
-            Objects.requireNonNull(inSets.get(kind)).submit(ops);
             return inAll.submit(ops);
         }
 
@@ -166,7 +133,7 @@ public final class ReactorIo implements IoHandler {
 
         @Override
         public boolean cancel() {
-            inSets.values().forEach(IoRegistration::cancel);
+            inPeers.cancel();
             return inAll.cancel();
         }
     }

@@ -1,7 +1,5 @@
 package pay.tessaly.cluster.io;
 
-import java.util.ArrayList;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.bootstrap.Bootstrap;
@@ -51,36 +49,6 @@ class ReactorIoTest {
             peer.getOutputStream().write(5);
             assertThat(arrivals.take()).isEqualTo(5);
         }
-    }
-
-    @Test
-    @Timeout(60)
-    void manyBusyGatewaySocketsAreReadAtEverySecondTick() throws Exception {
-        List<Socket> gateways = new ArrayList<>();
-        try (Socket client = connect(EpollSocketChannel::new)) {
-            while (gateways.size() < ReactorIo.MANY_GATEWAY_SOCKETS) {
-                gateways.add(connect(() -> ReactorIo.ofGateway(new EpollSocketChannel())));
-            }
-            serveHttp(true);
-            assertThat(arrivalsOfATick(gateways)).isEqualTo(gateways.size());
-            client.getOutputStream().write(1);
-            assertThat(arrivalsOfATick(gateways.subList(0, 2))).isEqualTo(1);
-            assertThat(arrivalsOfATick(List.of())).isEqualTo(2);
-            assertThat(arrivalsOfATick(gateways.subList(0, 3))).isEqualTo(3);
-        } finally {
-            for (Socket gateway : gateways) {
-                gateway.close();
-            }
-        }
-    }
-
-    /** Over loopback, a byte has arrived when its write returns. */
-    private int arrivalsOfATick(List<Socket> senders) throws IOException {
-        for (Socket sender : senders) {
-            sender.getOutputStream().write(1);
-        }
-        serveHttp(true);
-        return arrivals.drainTo(new ArrayList<>());
     }
 
     private void serveHttp(boolean thenHold) {
