@@ -76,7 +76,8 @@ public final class Tick {
         boolean goesOn = HYSTERESIS * messages.perS(loop.nowMs()) >= BUSY_MESSAGES_PER_S;
         boolean gathers = goesOn && lateMs < PERIOD_MS;
         runAll(answers);
-        // A task, so that the answers are sent first. They acknowledge the requests that wait in the same sockets, where reading
+        // A task, so that the answers are sent first. They acknowledge the requests that wait in the same sockets,
+        // where reading
         // those would send a segment for that alone.
         loop.execute(() -> read(nextMs, goesOn, gathers));
     }

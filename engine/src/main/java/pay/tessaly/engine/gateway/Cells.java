@@ -15,8 +15,10 @@ public final class Cells {
     private final byte[] bytes;
     private final int start;
     private final int end;
+    private final int count;
 
-    Cells(byte[] bytes, int start, int end) {
+    Cells(byte[] bytes, int start, int end, int count) {
+        this.count = count;
         this.bytes = bytes;
         this.start = start;
         this.end = end;
@@ -25,7 +27,7 @@ public final class Cells {
     static Cells of(List<String> texts) {
         Encoder out = new Encoder();
         texts.forEach(out::text);
-        return new Cells(out.array(), 0, out.size());
+        return new Cells(out.array(), 0, out.size(), texts.size());
     }
 
     /** It has a text for each cell. */
@@ -34,10 +36,6 @@ public final class Cells {
     }
 
     int count() {
-        int count = 0;
-        for (Decoder in = read(); in.remaining() > 0; in.skipText()) {
-            count++;
-        }
         return count;
     }
 
