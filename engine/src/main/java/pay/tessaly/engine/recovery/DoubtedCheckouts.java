@@ -297,9 +297,13 @@ final class DoubtedCheckouts {
         return isLostRefund ? terms.of(row.ref, row.movement.id()) : "";
     }
 
-    /** It reads no record, since a page of breaks may concern more evicted ones than can be fetched at once. */
+    /** The index's word must do for an evicted one, since a page of breaks may concern more of those than can be fetched at once. */
     private boolean isSaved(String key) {
-        return shard.isOpen(key) || history.find(key) != null;
+        try {
+            return shard.isOpen(key) || history.find(key) != null;
+        } catch (Evicted _) {
+            return true;
+        }
     }
 
     /** Those of its captures and reversals. */

@@ -1,5 +1,8 @@
 package pay.tessaly.money.ledger;
 
+import pay.tessaly.base.Evicted;
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -40,6 +43,12 @@ public final class Desk implements ShardHistory {
     public long nowMs = 1_800_000_000_000L;
     final NavigableMap<Long, Kept> records = new TreeMap<>();
     long reads;
+
+    /** The positions of the records that have left the disk. A read of one throws, unless {@link #fetchesLeft} allows its fetch. */
+    final Set<Long> evicted = new HashSet<>();
+
+    long fetchesLeft;
+    private long evictedEnd;
     private final Map<String, Long> positions = new HashMap<>();
     private long end = 1;
     private @Nullable ReconciledSagas<Ledger> shard;
@@ -151,6 +160,35 @@ public final class Desk implements ShardHistory {
     @Override
     public Item read(long position) {
         reads++;
+        fetchIf(evicted.contains(position), position);
+        return stored(position);
+    }
+
+    @Override
+    public @Nullable Item readIfAtHand(long position) {
+        return evicted.contains(position) ? null : read(position);
+    }
+
+    private void fetchIf(boolean isAbsent, long position) {
+        if (isAbsent && fetchesLeft == 0) {
+            throw new Evicted(position, (_, _) -> {});
+        }
+        fetchesLeft -= isAbsent ? 1 : 0;
+    }
+
+    /** Lets all go that the ledger's rule allows just now. */
+    void evict() {
+        OldEntries rule = requireNonNull(OldEntries.of(ledger()));
+        evictedEnd = Math.min(end, rule.pinnedFrom());
+        for (long position : records.headMap(evictedEnd).keySet()) {
+            if (!evicted.contains(position)
+                    && rule.test(stored(position), key -> positions.getOrDefault(key, position) != position)) {
+                evicted.add(position);
+            }
+        }
+    }
+
+    private Item stored(long position) {
         Kept kept = requireNonNull(records.get(position));
         return new Item(position, position + kept.bytes.length + 1, kept.kind, kept.key, new Decoder(kept.bytes));
     }
@@ -161,6 +199,7 @@ public final class Desk implements ShardHistory {
             return false;
         }
         for (long position : records.tailMap(from).keySet()) {
+            fetchIf(position < evictedEnd, position);
             if (!visitor.test(read(position))) {
                 break;
             }
