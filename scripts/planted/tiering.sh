@@ -39,4 +39,4 @@ plant repeated-release-commits old-books leader/LedgerLeader 'repeat == null ? D
 plant outage-fails-verify old-books replica/RemoteReplica 'FetchWait.isRefusal(answer)' false
 plant hiding-record-evicted challenges checkout/OldRecords 'return parkedUntilMs < nextDueMs' 'return true'
 plant payout-reads-old-sales gateway-failover journal/GatewayFunds 'seller != null && storesHomes()' false
-plant refund-entry-evicted pending ledger/OldEntries '!mayConcernLaterSale(EntryRecord.read(record).entry())' true
+plant refund-entry-evicted pending ledger/OldEntries '!PendingFunds.concernsLaterSale(' 'true || !PendingFunds.concernsLaterSale('

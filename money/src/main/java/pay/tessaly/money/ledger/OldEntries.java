@@ -4,9 +4,8 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
-import pay.tessaly.money.journal.Entry;
-import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.EntryRecord;
+import pay.tessaly.money.pending.PendingFunds;
 import pay.tessaly.money.pending.SettledLegs;
 import pay.tessaly.money.saga.Stored;
 
@@ -26,7 +25,7 @@ public record OldEntries(SettledLegs legs) implements ShardHistory.Evictable {
     public boolean test(ShardHistory.Item record, Predicate<String> hasOther) {
         return switch (record.kind()) {
             case Stored.JOURNAL_ENTRY, Stored.ENTRY_OF_UUID ->
-                !mayConcernLaterSale(EntryRecord.read(record).entry());
+                !PendingFunds.concernsLaterSale(EntryRecord.read(record).entry());
             case Stored.DEFERRED_SALE -> legs.isDoneWith(record, hasOther);
             // The key overrules the leg's sale, so a refund must be able to find it.
             case Stored.RELEASE -> record.key().isEmpty();
@@ -36,11 +35,6 @@ public record OldEntries(SettledLegs legs) implements ShardHistory.Evictable {
             case Stored.SELLER_ACCOUNTS -> hasOther.test(record.key());
             default -> false;
         };
-    }
-
-    /** A leg that is captured late reads its checkout's refunds and chargebacks, to know how much to defer. */
-    private static boolean mayConcernLaterSale(Entry entry) {
-        return entry.kind() != EntryKind.SALE && !entry.checkout().isEmpty();
     }
 
     /** A refund's posting scans the releases that have yet to get their events. */

@@ -13,6 +13,7 @@ import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Deferral;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
+import pay.tessaly.money.journal.EntryRecord;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.LegId;
 import pay.tessaly.money.journal.PlacedEntry;
@@ -154,12 +155,24 @@ public final class PendingFunds implements Encodable {
     private long earnedBefore(Entry sale) {
         long[] earned = {0};
         journal.besideSales(sale.checkout()).forEach(link -> {
-            Entry earlier = PlacedEntry.at(history, link.number()).entry();
-            if (earlier.seller().equals(sale.seller()) && earlier.currency().equals(sale.currency())) {
+            ShardHistory.Item record = history.readIfAtHand(link.number());
+            Entry earlier = record == null ? null : EntryRecord.read(record).entry();
+            if (earlier != null
+                    && concernsLaterSale(earlier)
+                    && earlier.seller().equals(sale.seller())
+                    && earlier.currency().equals(sale.currency())) {
                 earned[0] += earnedBy(earlier);
             }
         });
         return earned[0];
+    }
+
+    /** Whether {@link #earnedBefore} counts this entry. Only those stay on the disk for it. */
+    public static boolean concernsLaterSale(Entry entry) {
+        return entry.kind() != EntryKind.SALE
+                && entry.kind().cause() != EntryKind.Cause.PENDING_FUNDS
+                && !entry.checkout().isEmpty()
+                && earnedBy(entry) != 0;
     }
 
     /** In this order, a statement's payable balance never dips by what the pending funds cover. */

@@ -93,8 +93,8 @@ class OldEntriesTest {
         } else if (draw < 90) {
             release(any);
         } else if (draw < 92) {
-            assertSame(desk -> Reply.of(out ->
-                    out.number(funds(desk).homeOf(desk.ledger().journal().balances().find(any.id.seller(), "USD")) + 1)));
+            assertSame(desk -> Reply.of(out -> out.number(
+                    funds(desk).homeOf(desk.ledger().journal().balances().find(any.id.seller(), "USD")) + 1)));
         } else if (draw < 98) {
             apply(new LedgerCommand.ReleaseDue(random.nextInt(1, 300)));
             apply(new FinanceCommand.ReleaseReserves(2));
@@ -172,14 +172,18 @@ class OldEntriesTest {
         assertThatThrownBy(() -> funds(evicting).sumOld()).isInstanceOf(Evicted.class);
         while (!funds(evicting).hasCountedAll()) {
             evicting.fetchesLeft = Long.MAX_VALUE;
-            var step = new FinanceCommand.AddOldSums(requireNonNull(funds(evicting).sumOld()));
+            var step =
+                    new FinanceCommand.AddOldSums(requireNonNull(funds(evicting).sumOld()));
             evicting.fetchesLeft = 0;
             evicting.apply(step);
             evicting.apply(step);
         }
 
-        Encodable allAtTheFirst =
-                out -> evicting.ledger().journal().shardTotals().get("USD").write(out.flag(true).number(1));
+        Encodable allAtTheFirst = out -> evicting.ledger()
+                .journal()
+                .shardTotals()
+                .get("USD")
+                .write(out.flag(true).number(1));
         assertThat(funds(evicting).postedIn("USD").toBytes()).isEqualTo(allAtTheFirst.toBytes());
     }
 
