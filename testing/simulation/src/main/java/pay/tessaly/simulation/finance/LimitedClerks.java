@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import pay.tessaly.money.approval.Approvals;
 import pay.tessaly.simulation.world.Client;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Scenario;
@@ -36,6 +37,7 @@ public final class LimitedClerks implements Scenario {
     /** By the id of each request that was made at once, or that needed this approval. */
     private final Map<String, String> approvals = new TreeMap<>();
 
+    private final Map<String, Integer> askedBy = new TreeMap<>();
     private int asked;
     private int unanswered;
 
@@ -67,6 +69,7 @@ public final class LimitedClerks implements Scenario {
     }
 
     private void ask(String clerk, String id, int seller, long amount) {
+        askedBy.merge(clerk, 1, Integer::sum);
         String path;
         String body;
         if (clerk.equals("cy")) {
@@ -130,12 +133,17 @@ public final class LimitedClerks implements Scenario {
                             if (reply.status() == 401) {
                                 world.client().call("POST", "/v1/keys/" + clerk + "/reinstate", "", _ -> {});
                             }
-                            if (reply.isRetriable() || reply.status() == 401) {
+                            if (reply.isRetriable() || reply.status() == 401 || isRightlyFull(clerk, reply)) {
                                 insist(clerk, method, path, body, then);
                             } else {
                                 then.accept(reply);
                             }
                         }));
+    }
+
+    /** After a long outage, a clerk's requests all come at once, and the rest must wait until some are decided. */
+    private boolean isRightlyFull(String clerk, Reply reply) {
+        return reply.text("code").equals("too_many_open") && askedBy.getOrDefault(clerk, 0) > Approvals.MAX_OPEN_OF_A_KEY;
     }
 
     @Override
