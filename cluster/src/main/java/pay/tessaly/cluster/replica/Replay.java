@@ -4,6 +4,7 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.store.ShardLog;
 
 /**
@@ -11,17 +12,22 @@ import pay.tessaly.cluster.store.ShardLog;
  * start, so peers hear the same of it throughout. Nothing else can reach the machine until it has them all.
  */
 final class Replay {
-    /** About 10 ms of cold code. */
+    /** A replica is admitted after a dozen messages in a row, and each may wait for a slice at both ends. */
+    private static final long SLICE_MS = 5;
+
+    /** Simulated code takes no time, so there only the bytes end a slice. */
     private static final int SLICES_A_LOG_SEGMENT = 128;
 
     private static final int LEAST_SLICE_BYTES = 2 << 10;
 
     private final Queue<byte[]> batches = new ArrayDeque<>();
+    private final Loop loop;
     private final Supplier<LazyApplier> fromImage;
     private final int sliceBytes;
     private @Nullable LazyApplier machine;
 
-    Replay(ShardLog log, Supplier<LazyApplier> fromImage) {
+    Replay(Loop loop, ShardLog log, Supplier<LazyApplier> fromImage) {
+        this.loop = loop;
         this.fromImage = fromImage;
         sliceBytes = Math.max(LEAST_SLICE_BYTES, log.segmentBytes() / SLICES_A_LOG_SEGMENT);
         while (log.nextWasCommitted()) {
@@ -35,7 +41,8 @@ final class Replay {
         if (machine == null) {
             machine = fromImage.get();
         }
-        for (int left = sliceBytes; left > 0 && !batches.isEmpty(); ) {
+        long endMs = loop.nowMs() + SLICE_MS;
+        for (int left = sliceBytes; left > 0 && loop.nowMs() < endMs && !batches.isEmpty(); ) {
             left -= batches.element().length;
             Batch.apply(batches.remove(), machine.current(), null);
         }

@@ -100,6 +100,7 @@ final class Replica {
                 () -> running == null);
         // A node hears of a new placement from its own copy of the directory.
         Replay started = new Replay(
+                reactor.loop(),
                 store.log(),
                 () -> new LazyApplier(
                         site, image, id != Shard.DIRECTORY_ID, store.log().segmentBytes()));

@@ -143,7 +143,8 @@ public final class LimitedClerks implements Scenario {
 
     /** After a long outage, a clerk's requests all come at once, and the rest must wait until some are decided. */
     private boolean isRightlyFull(String clerk, Reply reply) {
-        return reply.text("code").equals("too_many_open") && askedBy.getOrDefault(clerk, 0) > Approvals.MAX_OPEN_OF_A_KEY;
+        return reply.text("code").equals("too_many_open")
+                && askedBy.getOrDefault(clerk, 0) > Approvals.MAX_OPEN_OF_A_KEY;
     }
 
     @Override
