@@ -1,5 +1,8 @@
 package pay.tessaly.cluster.io;
 
+
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import io.netty.channel.EventLoop;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
@@ -14,26 +17,64 @@ public final class NettyLoop implements Loop {
     private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
     private static final int USES_OF_A_READING = 16;
 
-    private final EventLoop loop;
+    /** Netty reads no socket until its queue is empty, which on a busy reactor takes several milliseconds. A look costs about a microsecond. */
+private static final long READ_PEERS_EVERY_NS = 250_000;
+
+private final EventLoop loop;
+private final Queue<Runnable> first = new ConcurrentLinkedQueue<>();
+private final Runnable catchUp = this::catchUp;
+private long peersReadAtNs;
     private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
 
-    private long recentMs;
+    private boolean hasWaited;
+private long recentMs;
     private int recentUsesLeft;
 
     /** @param loop one of {@link ReactorIo#newLoops} */
     public NettyLoop(EventLoop loop) {
         this.loop = loop;
-        loop.execute(() -> ReactorIo.beforeEachWait(() -> recentUsesLeft = 0));
-    }
+        loop.execute(() -> ReactorIo.beforeEachWait(this::onWait));
+}
+
+private void onWait() {
+recentUsesLeft = 0;
+hasWaited = true;
+}
 
     @Override
     public void execute(Runnable task) {
-        loop.execute(() -> Fatal.runOrHalt(task));
-    }
+        loop.execute(() -> run(task));
+}
+
+@Override
+public void executeFirst(Runnable task) {
+
+first.add(task);
+loop.execute(catchUp);
+}
+
+private void run(Runnable task) {
+catchUp();
+Fatal.runOrHalt(task);
+}
+
+private void catchUp() {
+long nowNs = System.nanoTime();
+if (hasWaited || nowNs - peersReadAtNs >= READ_PEERS_EVERY_NS) {
+if (!hasWaited) {
+ReactorIo.servePeers();
+}
+hasWaited = false;
+peersReadAtNs = nowNs;
+}
+for (Runnable task = first.poll(); task != null; task = first.poll()) {
+Fatal.runOrHalt(task);
+}
+}
 
     @Override
     public void schedule(long delayMs, Runnable task) {
-        loop.schedule(() -> Fatal.runOrHalt(task), delayMs, TimeUnit.MILLISECONDS);
+        loop.schedule(() -> run(task), delayMs, TimeUnit.MILLISECONDS);
     }
 
     @Override
