@@ -310,7 +310,7 @@ public final class Node {
             List<Message> messages = byReactor.get(reactor.index());
             if (!messages.isEmpty()) {
                 Inbox inbox = inboxes.get(reactor.index());
-                reactor.loop().executeFirst(() -> inbox.accept(from, messages));
+                reactor.loop().execute(() -> inbox.accept(from, messages));
             }
         }
     }
@@ -321,7 +321,7 @@ public final class Node {
 
     private void receiveRelayed(String sender, Message message) {
         int reactor = reactorOf(message);
-        reactors.get(reactor).loop().executeFirst(() -> inboxes.get(reactor).accept(sender, List.of(message)));
+        reactors.get(reactor).loop().execute(() -> inboxes.get(reactor).accept(sender, List.of(message)));
     }
 
     private int reactorOf(Message message) {

@@ -400,12 +400,7 @@ public final class ClusterClock {
         @Override
         public void execute(Runnable task) {
             loop.execute(task);
-}
-
-@Override
-public void executeFirst(Runnable task) {
-loop.executeFirst(task);
-}
+        }
 
         @Override
         public void schedule(long delayMs, Runnable task) {

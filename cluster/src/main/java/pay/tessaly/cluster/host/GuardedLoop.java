@@ -19,12 +19,7 @@ final class GuardedLoop implements Loop {
     }
 
     @Override
-public void executeFirst(Runnable task) {
-loop.executeFirst(guarded(task));
-}
-
-@Override
-public void schedule(long delayMs, Runnable task) {
+    public void schedule(long delayMs, Runnable task) {
         loop.schedule(delayMs, guarded(task));
     }
 

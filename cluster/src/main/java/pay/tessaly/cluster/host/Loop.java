@@ -3,17 +3,9 @@ package pay.tessaly.cluster.host;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
-/** One thread that never blocks, with its clocks and randomness. Only {@link #execute} and {@link #executeFirst} may be called from others. */
+/** One thread that never blocks, with its clocks and randomness. Only {@link #execute} may be called from others. */
 public interface Loop extends Executor {
-    /**
- * Like {@link #execute}, but ahead of the tasks that wait, for the steps of a round. Such tasks keep their order among themselves. A round
- * takes six turns on two nodes, and on a busy loop each would otherwise wait as long as the disk does.
- */
-default void executeFirst(Runnable task) {
-execute(task);
-}
-
-/** A clock that never jumps, and means nothing on another node. */
+    /** A clock that never jumps, and means nothing on another node. */
     long nowMs();
 
     /** The same clock, as finely as the machine tells it. It is for traces. */

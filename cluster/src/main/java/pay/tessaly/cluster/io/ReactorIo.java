@@ -54,13 +54,8 @@ public final class ReactorIo implements IoHandler {
         io.all.run(new NoWait());
     }
 
-    /** Takes in what the peers have sent to the calling reactor. */
-static void servePeers() {
-Objects.requireNonNull(OF_THREAD.get()).peers.run(new NoWait());
-}
-
-/** It acts on the calling reactor. */
-static void beforeEachWait(Runnable task) {
+    /** It acts on the calling reactor. */
+    static void beforeEachWait(Runnable task) {
         Objects.requireNonNull(OF_THREAD.get()).beforeWait = task;
     }
 

@@ -95,7 +95,7 @@ public final class MessageBatcher {
             if (waitMs > 0) {
                 loop.schedule(waitMs, this::flush);
             } else {
-                loop.executeFirst(this::flush);
+                loop.execute(this::flush);
             }
         }
 

@@ -101,7 +101,7 @@ public final class ShardStore {
         state = recovered.log();
         loss = recovered.loss();
         wantsCheckpoint = recovered.behindDamage();
-        log = new ShardLog(shard, wal, loop::executeFirst, state);
+        log = new ShardLog(shard, wal, loop, state);
         scrubber = new Scrubber(this::file, jobs, storage.damage());
         int segmentBytes = SegmentDraft.segmentBytes(wal.segmentBytes());
         fetched = new FetchedPages(
