@@ -51,3 +51,7 @@ plant look-up-for-ever inherited-queue gateway/InFlightCall 'enqueueAfterLookUp(
 plant no-canary stuck-calls gateway/CallSafety 'mayHaveRun() && !isFailedByOperator()' false
 plant retry-without-pause faults gateway/CallInDoubt ' && safety.maySend(nowMs)' ''
 plant fail-while-unanswered stuck-calls gateway/CallSafety 'else if (isIrreversible() || !profile.promisesBounds())' 'else if (false)'
+
+# Calls that rest as rows.
+plant resting-success-forgotten faults gateway/RestingCalls 'call.restoreSuccess(new Text(operation, 0, operation.length));' ''
+plant resting-call-not-found console gateway/CallTable 'resting.get(place).wake(key, ref);' ''

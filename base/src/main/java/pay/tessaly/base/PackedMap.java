@@ -32,6 +32,10 @@ public final class PackedMap {
     private int size;
     private Encoder arena = new Encoder();
     private int compactAtBytes = MIN_COMPACT_BYTES;
+
+/** No rank is lower, so most searches by rank read no record. */
+private long leastRank = Long.MAX_VALUE;
+
     private @Nullable String lastKey;
     private Text lastText = Text.EMPTY;
     private int lastHash;
@@ -65,6 +69,7 @@ public final class PackedMap {
         int offset = arena.size();
         lastText.write(arena.fixed32(lastHash).fixed32(0));
         value.write(arena.number(rank));
+leastRank = Math.min(leastRank, rank);
         arena.fixed32At(offset + Integer.BYTES, arena.size() - offset - HEADER_BYTES);
         boolean isNew = slots[slot] == 0;
         if (isNew) {
@@ -129,12 +134,17 @@ public final class PackedMap {
 
     public List<String> keysRankedUpTo(long rank) {
         List<String> keys = new ArrayList<>();
-        forEachRecord(in -> {
-            Text key = in.slice();
-            if (in.number() <= rank) {
-                keys.add(key.toString());
-            }
-        });
+if (rank >= leastRank) {
+leastRank = Long.MAX_VALUE;
+forEachRecord(in -> {
+Text key = in.slice();
+long own = in.number();
+leastRank = Math.min(leastRank, own);
+if (own <= rank) {
+keys.add(key.toString());
+}
+});
+}
         return keys;
     }
 

@@ -29,7 +29,8 @@ final class KeptBatches {
         }
     }
 
-    private record Kept(LogPosition position, Payload payload) {}
+    /** @param bytes are noted here, since the batch has long left the cache when it is let go */
+private record Kept(LogPosition position, Payload payload, int bytes) {}
 
     private final long maxBytes;
     private final ArrayDeque<Kept> kept = new ArrayDeque<>();
@@ -42,12 +43,12 @@ final class KeptBatches {
 
     /** @param unneededUpTo no follower is known to lack an entry up to this index */
     void applied(LogPosition position, Payload payload, long unneededUpTo) {
-        kept.add(new Kept(position, payload));
-        keptBytes += payload.bytes().length + OVERHEAD_BYTES;
+        kept.add(new Kept(position, payload, payload.bytes().length + OVERHEAD_BYTES));
+keptBytes += kept.getLast().bytes;
         while (kept.size() > 1
                 && keptBytes > (kept.getFirst().position.index() <= unneededUpTo ? maxBytes / LEAST_SHARE : maxBytes)) {
             Kept oldest = kept.remove();
-            keptBytes -= oldest.payload.bytes().length + OVERHEAD_BYTES;
+            keptBytes -= oldest.bytes;
             oldest.payload.bytes = null;
             lastReleased = oldest.position;
         }
