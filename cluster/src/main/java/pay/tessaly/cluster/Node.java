@@ -309,8 +309,7 @@ public final class Node {
         for (Reactor reactor : reactors) {
             List<Message> messages = byReactor.get(reactor.index());
             if (!messages.isEmpty()) {
-                Inbox inbox = inboxes.get(reactor.index());
-                reactor.loop().execute(() -> inbox.accept(from, messages));
+                inboxes.get(reactor.index()).offer(from, messages);
             }
         }
     }
@@ -320,8 +319,7 @@ public final class Node {
     }
 
     private void receiveRelayed(String sender, Message message) {
-        int reactor = reactorOf(message);
-        reactors.get(reactor).loop().execute(() -> inboxes.get(reactor).accept(sender, List.of(message)));
+        inboxes.get(reactorOf(message)).offer(sender, List.of(message));
     }
 
     private int reactorOf(Message message) {

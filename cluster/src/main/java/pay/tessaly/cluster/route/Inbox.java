@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.route;
 
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.Queue;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -21,7 +23,9 @@ public final class Inbox {
 
     private static final Answer TOO_LATE = Answer.overloaded(Answer.AT_CAPACITY);
 
-    private static final class Packet {
+    private record Arrival(String from, List<Message> messages) {}
+
+private static final class Packet {
         final String from;
         final List<Message> messages;
         final long arrivedMs;
@@ -37,7 +41,9 @@ public final class Inbox {
     private final Loop loop;
     private final Router router;
     private final BiConsumer<String, Message> recipient;
-    private final ArrayDeque<Packet> backlog = new ArrayDeque<>();
+    private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
+private final Runnable takeArrivals = this::takeArrivals;
+private final ArrayDeque<Packet> backlog = new ArrayDeque<>();
     private long spentMs;
     private boolean yielding;
 
@@ -45,10 +51,38 @@ public final class Inbox {
         this.loop = loop;
         this.router = router;
         this.recipient = recipient;
-    }
+router.tick().takeArrivalsBy(takeArrivals);
+}
 
-    /** Takes the messages of one packet, on the reactor. */
-    public void accept(String from, List<Message> messages) {
+/**
+ * Takes the messages of one packet, on any thread. Waking a reactor costs more than a request does, so one that gathers is left asleep
+ * for what would wait for its tick. That is asked after the packet is added, since the last tick takes only those from before it.
+ */
+public void offer(String from, List<Message> messages) {
+arrivals.add(new Arrival(from, messages));
+if (!router.tick().isGathering() || !allWaitForTick(messages)) {
+loop.execute(takeArrivals);
+}
+}
+
+private static boolean allWaitForTick(List<Message> messages) {
+for (Message message : messages) {
+if (!isRequest(message) && message.type() != Message.Type.ANSWER) {
+return false;
+}
+}
+return true;
+}
+
+/** Those that come meanwhile wait, or a stream of them could keep the reactor from its sockets and timers. */
+private void takeArrivals() {
+for (int left = arrivals.size(); left > 0; left--) {
+Arrival next = arrivals.remove();
+accept(next.from, next.messages);
+}
+}
+
+    private void accept(String from, List<Message> messages) {
         boolean hasRequests = false;
         boolean hasAnswers = false;
         for (Message message : messages) {

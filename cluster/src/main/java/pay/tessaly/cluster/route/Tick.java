@@ -27,7 +27,8 @@ public final class Tick {
     private final ArrayDeque<Runnable> answers = new ArrayDeque<>();
     private final ArrayDeque<Runnable> rounds = new ArrayDeque<>();
     private boolean ticking;
-    private boolean gathering;
+    private volatile boolean gathering;
+private Runnable takeArrivals = () -> {};
 
     Tick(Loop loop) {
         this.loop = loop;
@@ -42,7 +43,12 @@ public final class Tick {
         }
     }
 
-    /** Whether work now waits for the next tick. */
+    /** @param task takes the messages that woke nobody, since they would only have waited */
+void takeArrivalsBy(Runnable task) {
+takeArrivals = task;
+}
+
+/** Whether work now waits for the next tick. Any thread may ask. */
     boolean isGathering() {
         return gathering;
     }
@@ -73,6 +79,7 @@ public final class Tick {
 
     private void begin(long lateMs) {
         long nextMs = nextMs();
+takeArrivals.run();
         boolean goesOn = HYSTERESIS * messages.perS(loop.nowMs()) >= BUSY_MESSAGES_PER_S;
         boolean gathers = goesOn && lateMs < PERIOD_MS;
         runAll(answers);
@@ -88,6 +95,7 @@ public final class Tick {
         loop.schedule(0, () -> {
             ticking = goesOn;
             gathering = gathers;
+takeArrivals.run();
             if (goesOn) {
                 beginAt(nextMs);
             }
