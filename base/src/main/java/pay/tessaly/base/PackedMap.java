@@ -33,8 +33,8 @@ public final class PackedMap {
     private Encoder arena = new Encoder();
     private int compactAtBytes = MIN_COMPACT_BYTES;
 
-/** No rank is lower, so most searches by rank read no record. */
-private long leastRank = Long.MAX_VALUE;
+    /** No rank is lower, so most searches by rank read no record. */
+    private long leastRank = Long.MAX_VALUE;
 
     private @Nullable String lastKey;
     private Text lastText = Text.EMPTY;
@@ -69,7 +69,7 @@ private long leastRank = Long.MAX_VALUE;
         int offset = arena.size();
         lastText.write(arena.fixed32(lastHash).fixed32(0));
         value.write(arena.number(rank));
-leastRank = Math.min(leastRank, rank);
+        leastRank = Math.min(leastRank, rank);
         arena.fixed32At(offset + Integer.BYTES, arena.size() - offset - HEADER_BYTES);
         boolean isNew = slots[slot] == 0;
         if (isNew) {
@@ -134,17 +134,17 @@ leastRank = Math.min(leastRank, rank);
 
     public List<String> keysRankedUpTo(long rank) {
         List<String> keys = new ArrayList<>();
-if (rank >= leastRank) {
-leastRank = Long.MAX_VALUE;
-forEachRecord(in -> {
-Text key = in.slice();
-long own = in.number();
-leastRank = Math.min(leastRank, own);
-if (own <= rank) {
-keys.add(key.toString());
-}
-});
-}
+        if (rank >= leastRank) {
+            leastRank = Long.MAX_VALUE;
+            forEachRecord(in -> {
+                Text key = in.slice();
+                long own = in.number();
+                leastRank = Math.min(leastRank, own);
+                if (own <= rank) {
+                    keys.add(key.toString());
+                }
+            });
+        }
         return keys;
     }
 

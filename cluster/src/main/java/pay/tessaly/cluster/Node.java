@@ -309,7 +309,8 @@ public final class Node {
         for (Reactor reactor : reactors) {
             List<Message> messages = byReactor.get(reactor.index());
             if (!messages.isEmpty()) {
-                inboxes.get(reactor.index()).offer(from, messages);
+                Inbox inbox = inboxes.get(reactor.index());
+                reactor.loop().execute(() -> inbox.accept(from, messages));
             }
         }
     }
@@ -319,7 +320,8 @@ public final class Node {
     }
 
     private void receiveRelayed(String sender, Message message) {
-        inboxes.get(reactorOf(message)).offer(sender, List.of(message));
+        int reactor = reactorOf(message);
+        reactors.get(reactor).loop().execute(() -> inboxes.get(reactor).accept(sender, List.of(message)));
     }
 
     private int reactorOf(Message message) {

@@ -30,7 +30,7 @@ final class KeptBatches {
     }
 
     /** @param bytes are noted here, since the batch has long left the cache when it is let go */
-private record Kept(LogPosition position, Payload payload, int bytes) {}
+    private record Kept(LogPosition position, Payload payload, int bytes) {}
 
     private final long maxBytes;
     private final ArrayDeque<Kept> kept = new ArrayDeque<>();
@@ -44,7 +44,7 @@ private record Kept(LogPosition position, Payload payload, int bytes) {}
     /** @param unneededUpTo no follower is known to lack an entry up to this index */
     void applied(LogPosition position, Payload payload, long unneededUpTo) {
         kept.add(new Kept(position, payload, payload.bytes().length + OVERHEAD_BYTES));
-keptBytes += kept.getLast().bytes;
+        keptBytes += kept.getLast().bytes;
         while (kept.size() > 1
                 && keptBytes > (kept.getFirst().position.index() <= unneededUpTo ? maxBytes / LEAST_SHARE : maxBytes)) {
             Kept oldest = kept.remove();

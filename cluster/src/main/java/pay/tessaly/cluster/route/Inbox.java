@@ -1,7 +1,5 @@
 package pay.tessaly.cluster.route;
 
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.Queue;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -23,9 +21,7 @@ public final class Inbox {
 
     private static final Answer TOO_LATE = Answer.overloaded(Answer.AT_CAPACITY);
 
-    private record Arrival(String from, List<Message> messages) {}
-
-private static final class Packet {
+    private static final class Packet {
         final String from;
         final List<Message> messages;
         final long arrivedMs;
@@ -41,9 +37,7 @@ private static final class Packet {
     private final Loop loop;
     private final Router router;
     private final BiConsumer<String, Message> recipient;
-    private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
-private final Runnable takeArrivals = this::takeArrivals;
-private final ArrayDeque<Packet> backlog = new ArrayDeque<>();
+    private final ArrayDeque<Packet> backlog = new ArrayDeque<>();
     private long spentMs;
     private boolean yielding;
 
@@ -51,38 +45,10 @@ private final ArrayDeque<Packet> backlog = new ArrayDeque<>();
         this.loop = loop;
         this.router = router;
         this.recipient = recipient;
-router.tick().takeArrivalsBy(takeArrivals);
-}
+    }
 
-/**
- * Takes the messages of one packet, on any thread. Waking a reactor costs more than a request does, so one that gathers is left asleep
- * for what would wait for its tick. That is asked after the packet is added, since the last tick takes only those from before it.
- */
-public void offer(String from, List<Message> messages) {
-arrivals.add(new Arrival(from, messages));
-if (!router.tick().isGathering() || !allWaitForTick(messages)) {
-loop.execute(takeArrivals);
-}
-}
-
-private static boolean allWaitForTick(List<Message> messages) {
-for (Message message : messages) {
-if (!isRequest(message) && message.type() != Message.Type.ANSWER) {
-return false;
-}
-}
-return true;
-}
-
-/** Those that come meanwhile wait, or a stream of them could keep the reactor from its sockets and timers. */
-private void takeArrivals() {
-for (int left = arrivals.size(); left > 0; left--) {
-Arrival next = arrivals.remove();
-accept(next.from, next.messages);
-}
-}
-
-    private void accept(String from, List<Message> messages) {
+    /** Takes the messages of one packet, on the reactor. */
+    public void accept(String from, List<Message> messages) {
         boolean hasRequests = false;
         boolean hasAnswers = false;
         for (Message message : messages) {

@@ -27,8 +27,7 @@ public final class Tick {
     private final ArrayDeque<Runnable> answers = new ArrayDeque<>();
     private final ArrayDeque<Runnable> rounds = new ArrayDeque<>();
     private boolean ticking;
-    private volatile boolean gathering;
-private Runnable takeArrivals = () -> {};
+    private boolean gathering;
 
     Tick(Loop loop) {
         this.loop = loop;
@@ -43,12 +42,7 @@ private Runnable takeArrivals = () -> {};
         }
     }
 
-    /** @param task takes the messages that woke nobody, since they would only have waited */
-void takeArrivalsBy(Runnable task) {
-takeArrivals = task;
-}
-
-/** Whether work now waits for the next tick. Any thread may ask. */
+    /** Whether work now waits for the next tick. */
     boolean isGathering() {
         return gathering;
     }
@@ -79,7 +73,6 @@ takeArrivals = task;
 
     private void begin(long lateMs) {
         long nextMs = nextMs();
-takeArrivals.run();
         boolean goesOn = HYSTERESIS * messages.perS(loop.nowMs()) >= BUSY_MESSAGES_PER_S;
         boolean gathers = goesOn && lateMs < PERIOD_MS;
         runAll(answers);
@@ -95,7 +88,6 @@ takeArrivals.run();
         loop.schedule(0, () -> {
             ticking = goesOn;
             gathering = gathers;
-takeArrivals.run();
             if (goesOn) {
                 beginAt(nextMs);
             }

@@ -1,13 +1,13 @@
 package pay.tessaly.engine.part;
 
-import pay.tessaly.base.Encoder;
-import pay.tessaly.base.Decoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Evicted;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.base.ShardHistory;
@@ -66,25 +66,31 @@ public record Sideline(Executor background, Executor home) {
         Invariant.check(wasAtRecord, "a duty's position is one in the history");
         if (records.size() > FEW_RECORDS && records.stream().allMatch(item -> item.local() != null)) {
             byte[] packed = pack(records);
-compute(() -> digest.apply(new Decoder(packed).list(Sideline::unpack)), then);
+            compute(() -> digest.apply(new Decoder(packed).list(Sideline::unpack)), then);
         } else {
             T value = digest.apply(records);
             home.execute(() -> then.accept(value));
-}
-}
+        }
+    }
 
-/** They may wait long for a thread of low priority, and the collector would pause to copy four objects for each. */
-private static byte[] pack(List<ShardHistory.Item> records) {
-long bytes = records.getLast().next() - records.getFirst().position() + (long) Long.BYTES * (records.size() + 1);
-return new Encoder(Math.toIntExact(bytes)).list(records, (item, out) -> {
-Decoder value = item.value();
-out.number(item.position()).number(item.next() - item.position()).number(item.kind()).text(item.key());
-value.copyRest(out.number(value.remaining()));
-}).array();
-}
+    /** They may wait long for a thread of low priority, and the collector would pause to copy four objects for each. */
+    private static byte[] pack(List<ShardHistory.Item> records) {
+        long bytes =
+                records.getLast().next() - records.getFirst().position() + (long) Long.BYTES * (records.size() + 1);
+        return new Encoder(Math.toIntExact(bytes))
+                .list(records, (item, out) -> {
+                    Decoder value = item.value();
+                    out.number(item.position())
+                            .number(item.next() - item.position())
+                            .number(item.kind())
+                            .text(item.key());
+                    value.copyRest(out.number(value.remaining()));
+                })
+                .array();
+    }
 
-private static ShardHistory.Item unpack(Decoder in) {
-long position = in.number();
-return new ShardHistory.Item(position, position + in.number(), in.count(), in.text(), in.nested());
-}
+    private static ShardHistory.Item unpack(Decoder in) {
+        long position = in.number();
+        return new ShardHistory.Item(position, position + in.number(), in.count(), in.text(), in.nested());
+    }
 }
