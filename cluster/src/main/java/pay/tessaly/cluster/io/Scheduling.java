@@ -113,6 +113,7 @@ public final class Scheduling {
     /**
      * Gives each reactor a CPU of its own, and each of the collector's threads, on a node that has one of them for each CPU.
      * Linux often wakes two on the same one, above all around a pause, and takes tens of milliseconds to part them.
+     * Without this, a checkout waits a quarter to a half longer: see journal/where-the-time-goes.md.
      * It is done again and again, since threads start late, and one that a reactor starts is confined to that reactor's CPU.
      */
     @SuppressWarnings("FutureReturnValueIgnored")
@@ -132,7 +133,7 @@ public final class Scheduling {
         }
         Set<Integer> others = new HashSet<>(threads.keySet());
         List<Integer> reactors = named("reactor-", threads);
-        boolean pinsReactors = reactors.size() == cores && cores <= MOST_CORES_OF_A_SMALL_NODE;
+        boolean pinsReactors = reactors.size() == cores;
         int[] numbers = cpus.stream().toArray();
         for (List<Integer> group :
                 List.of(named("GC Thread#", threads), pinsReactors ? reactors : List.<Integer>of())) {
