@@ -22,10 +22,9 @@ plant lost-failure-encloses-nothing eviction-stories part/EnclosingHistory '    
 plant budget-ignored cache-stories store/DiskBudget 'usedBytes() > allowedBytes()' 'allowedBytes() == 0'
 plant budget-evicts-all cache-stories store/DiskBudget '&& isExceeded()' '&& allowedBytes() < 1_000_000'
 plant short-passes-for-current cache-stories replica/Voter 'replica.isShort() ? State.SHORT' 'false ? State.SHORT'
-plant short-replaces-old-copy cache-stories replica/Disposal 'status.state() == ReplicaStatus.State.CURRENT' 'status.state() != ReplicaStatus.State.LOADING'
 plant unstored-passes-for-evicted cache-stories store/OutlineExchange 'at < outlines().evictedEnd(), ' 'true, '
 plant peers-not-asked cache-stories replica/Peers 'ask(ableToAnswer(), from, to, then);' 'then.accept(null);'
-plant copied-index-not-cut cache-stories store/IndexRun 'KeyHash.position(entries[at + 1]) < end' true
+plant peer-index-not-asked cache-stories replica/Peers 'copyIndex(ableToAnswer(), position, into, then);' 'then.accept(false);'
 plant bare-outline-indexed cache-stories store/HistoryFile 'outline.form() == Outline.Form.BARE' false
 plant backup-fetches-evicted cache-stories store/FileCopies 'outline.from() == at &&' 'false &&'
 plant outline-never-thinned cache-stories store/OutlineMaker 'dropsKeys || thinned.length' 'dropsKeys && thinned.length'

@@ -10,7 +10,7 @@ import pay.tessaly.base.ShardHistory.Item;
 /** The records of a history whose segments are absent, as its loop reads them: from an outline if that has kept them, or else once they are fetched. */
 final class AbsentRecords {
     /** Funds that fall due together were sold within seconds of each other, but in no order. */
-    private static final int KEPT_PAGES = 64;
+    private static final int KEPT_LISTINGS = 64;
 
     /** Gives the records that a page stands for. */
     interface Pages {
@@ -61,13 +61,13 @@ final class AbsentRecords {
     }
 
     private Outlines.Listing listingAt(long position) {
-        if (last == null || !last.page().has(position)) {
+        if (last == null || !last.has(position)) {
             last = listings.values().stream()
-                    .filter(listing -> listing.page().has(position))
+                    .filter(listing -> listing.has(position))
                     .findFirst()
-                    .orElseGet(() -> stored.outlines().pageAt(position, this::valueOf));
-            listings.putAndMoveToLast(last.page().from(), last);
-            if (listings.size() > KEPT_PAGES) {
+                    .orElseGet(() -> stored.outlines().listingAt(position, this::valueOf));
+            listings.putAndMoveToLast(last.from(), last);
+            if (listings.size() > KEPT_LISTINGS) {
                 listings.removeFirst();
             }
         }
@@ -81,7 +81,7 @@ final class AbsentRecords {
 
     /** The history's own file has the record if its space is yet to be freed, or if a repair has brought it back. */
     private @Nullable Item fetch(Outlines.Listing listing, long position) {
-        Outline.Page page = listing.page();
+        Outline.Page page = listing.pageAt(position);
         byte[] records = pages.ifFetched(page);
         if (records == null) {
             Item local = HistoryFile.next(new Decoder(stored.read(position, (int) (page.to() - position))), position);

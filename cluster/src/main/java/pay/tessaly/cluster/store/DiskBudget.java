@@ -2,6 +2,7 @@ package pay.tessaly.cluster.store;
 
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import java.util.function.ToLongFunction;
 import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.cluster.route.View;
@@ -11,24 +12,21 @@ import pay.tessaly.cluster.route.View;
  * may ask. Only old segments can leave, so a node whose indexes and outlines outgrow the budget stays above it, and goes on serving.
  */
 public final class DiskBudget {
-    /** The write-ahead log since the oldest checkpoint, and its spare files. */
-    private static final int LOG_SEGMENTS = 18;
-
     /** History that awaits its sealing may take this part of the budget at each replica's end, and as much again in a burst. */
     private static final int PARTS_PER_UNSEALED = 8;
 
     private record Use(long bytes, long unsealedBytes) {}
 
     private final View view;
-    private final long logBytes;
+    private final LongSupplier logBytes;
     private final Map<Integer, Use> uses = new ConcurrentHashMap<>();
 
     /** By shard, how much history it could evict just now. */
     private final Map<Integer, Long> offers = new ConcurrentHashMap<>();
 
-    DiskBudget(View view, int logSegmentBytes) {
+    DiskBudget(View view, LongSupplier logBytes) {
         this.view = view;
-        logBytes = (long) LOG_SEGMENTS * logSegmentBytes;
+        this.logBytes = logBytes;
     }
 
     /** @param bytes all of its files, with what is unsealed */
@@ -46,7 +44,7 @@ public final class DiskBudget {
     }
 
     public long usedBytes() {
-        return logBytes + sum(Use::bytes);
+        return logBytes.getAsLong() + sum(Use::bytes);
     }
 
     /** How much of its histories is not compressed yet. */

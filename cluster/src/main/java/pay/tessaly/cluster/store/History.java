@@ -137,8 +137,8 @@ final class History implements ShardHistory {
     @Override
     public Item read(long position) {
         Item item = tryRead(position);
-        if (item == null && isAbsent(position)) {
-            item = absent.read(position, 0);
+        if (item == null && isOutlined(position)) {
+            item = readOutlined(position, 0);
         }
         if (item == null) {
             requireInsideRecord(position);
@@ -147,7 +147,21 @@ final class History implements ShardHistory {
         return item;
     }
 
-    /** A read that has failed asks this afterwards, since the worker may have deleted the segment meanwhile. */
+    /** For a read that has failed. The worker may have deleted the segment meanwhile, or brought it back, and neither is damage. */
+    private @Nullable Item readOutlined(long position, int aheadBytes) {
+        if (!isAbsent(position)) {
+            Item item = tryRead(position);
+            if (item != null || !isAbsent(position)) {
+                return item;
+            }
+        }
+        return absent.read(position, aheadBytes);
+    }
+
+    private boolean isOutlined(long position) {
+        return position < Math.min(stored.outlines().end(), writtenEnd());
+    }
+
     private boolean isAbsent(long position) {
         return stored.isAbsent(position) && position < writtenEnd();
     }
@@ -195,9 +209,9 @@ final class History implements ShardHistory {
                 in = bytesAt(position, bytes);
                 item = HistoryFile.next(in, position);
             }
-            if (item == null && isAbsent(position)) {
+            if (item == null && isOutlined(position)) {
                 in = new Decoder(new byte[0]);
-                item = absent.read(position, SCAN_AHEAD_BYTES);
+                item = readOutlined(position, SCAN_AHEAD_BYTES);
             }
             if (item == null) {
                 requireInsideRecord(position);

@@ -398,7 +398,7 @@ final class HistoryFile {
         if (outline.form() == Outline.Form.BARE) {
             throw CorruptException.lackingKeys(indexName + " lacks the keys of absent segments", from);
         }
-        outlines.pagesAt(from).stream()
+        outlines.listingsOf(from).stream()
                 .flatMap(listing -> listing.items().stream())
                 .filter(item -> item.position() >= from && item.position() < end)
                 .forEach(item -> collectKey(item, entries));

@@ -12,7 +12,7 @@ import pay.tessaly.base.ShardHistory;
 
 /**
  * What a replica needs of a segment to do without it: the few records that commands may still read, and checksums by which the others
- * are known when they are fetched. Its file has a table, and then compressed pages.
+ * are known when they are fetched. Its file has a table of pages, and then compressed listings of the records.
  *
  * @param digest the sealed segment's, so that a backup which has that needn't fetch it again. It is 0 in the old form
  */
@@ -34,15 +34,12 @@ record Outline(Form form, long digest, List<Page> pages) {
     /**
      * @param from with {@code to}, the records that it stands for
      * @param checksum of those records, so that nothing else can pass for them
-     * @param offset with {@code length}, its place in the file. One that lists no record has no length
+     * @param offset with {@code length}, the place in the file of its <b>listing</b>. Few records compress badly, so a page may have no
+     *     length, and leave its records to the next listing
      */
     record Page(long from, long to, int checksum, int offset, int length) {
         int historyBytes() {
             return (int) (to - from);
-        }
-
-        boolean has(long position) {
-            return from <= position && position < to;
         }
 
         boolean standsFor(byte[] records, int start) {
@@ -69,13 +66,26 @@ record Outline(Form form, long digest, List<Page> pages) {
         return new Outline(form, digest, pages);
     }
 
+    /** The pages that share a listing with the one that has a position. Only the last of them has a length, if any does. */
+    List<Page> listedWith(long position) {
+        int first = 0;
+        for (int last = 0; last < pages.size(); last++) {
+            if (pages.get(last).length > 0 && pages.get(last).to > position) {
+                return pages.subList(first, last + 1);
+            }
+            first = pages.get(last).length > 0 ? last + 1 : first;
+        }
+        return pages.subList(first, pages.size());
+    }
+
     /**
-     * The records that a page lists, in their order. Null if it is damaged.
+     * The records of a listing, in their order. Null if it is damaged.
      *
      * @param elsewhere gives the values of those of which it has only the keys
      */
     @Nullable
-    List<ShardHistory.Item> unpack(Page page, Decoder stored, Function<ShardHistory.Item, Decoder> elsewhere) {
+    List<ShardHistory.Item> unpack(List<Page> listed, Decoder stored, Function<ShardHistory.Item, Decoder> elsewhere) {
+        Page page = listed.getLast();
         List<ShardHistory.Item> items = new ArrayList<>();
         if (page.length == 0) {
             return items;
@@ -85,7 +95,9 @@ record Outline(Form form, long digest, List<Page> pages) {
             return null;
         }
         Decoder in = new Decoder(Zstd.decompress(packed.bytes(), packed.count()));
-        for (long at = page.from; in.remaining() > 0; at = items.getLast().next()) {
+        for (long at = listed.getFirst().from;
+                in.remaining() > 0;
+                at = items.getLast().next()) {
             at += form == Form.BARE ? in.count() : 0;
             items.add(new ShardHistory.Item(
                     at, at + in.count(), in.count(), in.text(), in.flag() ? in.nested() : null, elsewhere));

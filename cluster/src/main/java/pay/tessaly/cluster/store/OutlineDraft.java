@@ -12,10 +12,13 @@ final class OutlineDraft {
     /** How much history a page stands for, which is also the least that is fetched. */
     private static final int PAGE_BYTES = 32 << 10;
 
+    /** As much as a read of a sealed segment expands. */
+    private static final int LISTING_BYTES = SegmentDraft.BLOCK_BYTES;
+
     private final Outline.Form form;
     private final Encoder table = new Encoder();
-    private final Encoder pages = new Encoder();
-    private final Encoder page = new Encoder();
+    private final Encoder listings = new Encoder();
+    private final Encoder listing = new Encoder();
     private long pageFrom;
     private long listedUpTo;
 
@@ -38,8 +41,9 @@ final class OutlineDraft {
         for (ShardHistory.Item item = in.next(); item != null; item = in.next()) {
             add(item, leaves);
             int historyBytes = (int) (item.next() - pageFrom);
-            if (historyBytes >= PAGE_BYTES || item.next() == from + records.length) {
-                endPage(item.next(), Outline.checksumOf(records, (int) (pageFrom - from), historyBytes));
+            boolean isLast = item.next() == from + records.length;
+            if (historyBytes >= PAGE_BYTES || isLast) {
+                endPage(item.next(), Outline.checksumOf(records, (int) (pageFrom - from), historyBytes), isLast);
             }
         }
         Invariant.check(pageFrom == from + records.length, "a segment has whole records");
@@ -52,27 +56,29 @@ final class OutlineDraft {
             if (!stays) {
                 return;
             }
-            page.number(item.position() - listedUpTo);
+            listing.number(item.position() - listedUpTo);
         }
-        page.number(item.next() - item.position())
+        listing.number(item.next() - item.position())
                 .number(item.kind())
                 .text(item.key())
                 .flag(stays);
         if (stays) {
-            page.nested(item.value()::copyRest);
+            listing.nested(item.value()::copyRest);
         }
         listedUpTo = item.next();
     }
 
-    void endPage(long to, int checksum) {
-        int offset = pages.size();
-        if (page.size() > 0) {
-            pages.checked(new Encoder().bytes(Zstd.compress(page.toBytes())).number(page.size()), (int) pageFrom);
+    void endPage(long to, int checksum, boolean isLast) {
+        int offset = listings.size();
+        if (listing.size() >= (isLast || form == Outline.Form.OLD ? 1 : LISTING_BYTES)) {
+            Encoder packed =
+                    new Encoder().bytes(Zstd.compress(listing.toBytes())).number(listing.size());
+            listings.checked(packed, (int) pageFrom);
+            listing.clear();
+            listedUpTo = to;
         }
-        table.number(to - pageFrom).fixed32(checksum).number(pages.size() - offset);
+        table.number(to - pageFrom).fixed32(checksum).number(listings.size() - offset);
         pageFrom = to;
-        listedUpTo = to;
-        page.clear();
     }
 
     byte[] finish() {
@@ -80,6 +86,6 @@ final class OutlineDraft {
                 .header(form == Outline.Form.OLD ? FeatureLevel.V0_5 : FeatureLevel.V0_7)
                 .checked(table);
         Invariant.check(file.size() <= Outline.TABLE_BYTES, "a segment has few pages");
-        return file.raw(pages).toBytes();
+        return file.raw(listings).toBytes();
     }
 }

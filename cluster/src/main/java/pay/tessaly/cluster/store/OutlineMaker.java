@@ -9,7 +9,6 @@ import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import pay.tessaly.base.Decoder;
 import pay.tessaly.base.ShardHistory.Evictable;
 import pay.tessaly.base.ShardHistory.Item;
 import pay.tessaly.cluster.host.CorruptException;
@@ -92,12 +91,7 @@ public final class OutlineMaker {
         if (!dropsKeys && bytes <= (outline.to() - outline.from()) / LEAST_THINNED_PART) {
             return;
         }
-        OutlineDraft draft = outlines().draft(thinForm(), outline.digest(), outline.from());
-        for (Outlines.Listing listing : outlines().pagesAt(outline.from())) {
-            listing.items().forEach(item -> draft.add(item, leaving(rule)));
-            draft.endPage(listing.page().to(), listing.page().checksum());
-        }
-        byte[] thinned = draft.finish();
+        byte[] thinned = outlines().thinned(outline, thinForm(), leaving(rule));
         int tableBytes = outline.pages().getFirst().offset();
         if (dropsKeys || thinned.length - tableBytes <= THINNED_SHARE * bytes) {
             outlines().put(thinned, false);
@@ -132,7 +126,7 @@ public final class OutlineMaker {
     }
 
     private Predicate<Item> unlistedIn(Outline outline) {
-        Set<Long> kept = outlines().pagesAt(outline.from()).stream()
+        Set<Long> kept = outlines().listingsOf(outline.from()).stream()
                 .map(Outlines.Listing::items)
                 .flatMap(List::stream)
                 .map(Item::position)
@@ -176,8 +170,7 @@ public final class OutlineMaker {
     private String keyAt(long position) {
         HistoryFile history = file.get();
         if (history.isAbsent(position)) {
-            Item listed =
-                    outlines().pageAt(position, _ -> new Decoder(new byte[0])).itemAt(position);
+            Item listed = outlines().listingAt(position).itemAt(position);
             return listed == null ? "" : listed.key();
         }
         return history.recordAt(position, history.index().coveredUpTo()).key();

@@ -3,11 +3,14 @@ package pay.tessaly.cluster.store;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -32,8 +35,23 @@ final class Outlines {
     private static final String UNEVICTED = ".unevicted";
     private static final Pattern NAME = Pattern.compile("(\\d{1,18})-(\\d{1,18})(\\" + UNEVICTED + ")?");
 
-    /** A page, with the records that it lists. */
-    record Listing(Outline outline, Outline.Page page, List<ShardHistory.Item> items) {
+    /** Some pages in a row, with the records that they list. */
+    record Listing(Outline outline, List<Outline.Page> pages, List<ShardHistory.Item> items) {
+        long from() {
+            return pages.getFirst().from();
+        }
+
+        boolean has(long position) {
+            return from() <= position && position < pages.getLast().to();
+        }
+
+        Outline.Page pageAt(long position) {
+            return pages.stream()
+                    .filter(page -> page.to() > position)
+                    .findFirst()
+                    .orElseThrow();
+        }
+
         ShardHistory.@Nullable Item itemAt(long position) {
             var wanted = new ShardHistory.Item(position, 0, 0, "", null, null);
             int index = Collections.binarySearch(items, wanted, Comparator.comparingLong(ShardHistory.Item::position));
@@ -91,6 +109,21 @@ final class Outlines {
         return draft(form, SegmentDraft.digestOf(from, records, segmentBytes), from)
                 .addAll(records, leaves)
                 .finish();
+    }
+
+    /** The file for the same segment, with fewer of its records. For the worker. */
+    byte[] thinned(Outline outline, Outline.Form form, Predicate<ShardHistory.Item> leaves) {
+        OutlineDraft draft = draft(form, outline.digest(), outline.from());
+        for (Listing listing : listingsOf(outline.from())) {
+            Queue<ShardHistory.Item> items = new ArrayDeque<>(listing.items());
+            for (Outline.Page page : listing.pages()) {
+                while (!items.isEmpty() && items.element().position() < page.to()) {
+                    draft.add(items.remove(), leaves);
+                }
+                draft.endPage(page.to(), page.checksum(), page.to() == outline.to());
+            }
+        }
+        return draft.finish();
     }
 
     /** Takes the file of the next one, or one in another's place. It is durable on return. */
@@ -170,15 +203,16 @@ final class Outlines {
     }
 
     /**
-     * The page that has a position.
+     * The listing that has a position.
      *
      * @param elsewhere gives the values that are evicted
      */
-    Listing pageAt(long position, Function<ShardHistory.Item, Decoder> elsewhere) {
+    Listing listingAt(long position, Function<ShardHistory.Item, Decoder> elsewhere) {
         for (Outline outline = at(position); ; ) {
-            Outline.Page page = outline.pagesFrom(position, 0).getFirst();
+            List<Outline.Page> pages = outline.listedWith(position);
+            Outline.Page page = pages.getLast();
             byte[] stored = page.length() == 0 ? new byte[0] : read(entryAt(position), page.offset(), page.length());
-            List<ShardHistory.Item> items = outline.unpack(page, new Decoder(stored), elsewhere);
+            List<ShardHistory.Item> items = outline.unpack(pages, new Decoder(stored), elsewhere);
             // The worker may have replaced the file between the two reads.
             Outline now = page.length() == 0 ? outline : at(position);
             if (!now.equals(outline)) {
@@ -186,23 +220,32 @@ final class Outlines {
             } else if (items == null) {
                 throw damaged(outline.from());
             } else {
-                return new Listing(outline, page, items);
+                return new Listing(outline, pages, items);
             }
         }
     }
 
-    /** All pages of the one that has a position. The values that they lack can't be asked for. For the worker. */
-    List<Listing> pagesAt(long position) {
+    /** The same for the worker, which asks for no value that is evicted. */
+    Listing listingAt(long position) {
+        return listingAt(position, Outlines::noValue);
+    }
+
+    private static Decoder noValue(ShardHistory.Item evicted) {
+        throw new IllegalStateException("the value at byte " + evicted.position() + " is evicted");
+    }
+
+    /** All listings of the one that has a position. The values that they lack can't be asked for. For the worker. */
+    List<Listing> listingsOf(long position) {
         byte[] file = fileAt(position);
         Outline outline = requireNonNull(Outline.read(shardFolder, file));
-        return outline.pages().stream()
-                .map(page -> new Listing(
-                        outline,
-                        page,
-                        requireNonNull(outline.unpack(page, new Decoder(file, page.offset(), file.length), _ -> {
-                            throw new IllegalStateException("no evicted value is asked for");
-                        }))))
-                .toList();
+        List<Listing> listings = new ArrayList<>();
+        for (long at = outline.from(); at < outline.to(); ) {
+            List<Outline.Page> pages = outline.listedWith(at);
+            Decoder stored = new Decoder(file, pages.getLast().offset(), file.length);
+            listings.add(new Listing(outline, pages, requireNonNull(outline.unpack(pages, stored, Outlines::noValue))));
+            at = pages.getLast().to();
+        }
+        return listings;
     }
 
     /** Deletes those that an interrupted copy has left, for the reason that {@link SegmentFolder#deleteAfter} gives. Only while nothing reads. */

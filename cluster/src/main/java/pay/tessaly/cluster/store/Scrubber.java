@@ -65,6 +65,14 @@ public final class Scrubber {
 
     /** Returns how far it has got. */
     private long check(long from, long upTo) {
+        long end = from;
+        do {
+            end = checkWithinOutline(end, upTo);
+        } while (end < Math.min(upTo, file.get().outlines().end()) && end - from < STEP_BYTES / 2);
+        return end;
+    }
+
+    private long checkWithinOutline(long from, long upTo) {
         HistoryFile history = file.get();
         long limit = upTo;
         if (from < history.outlines().end()) {

@@ -14,8 +14,8 @@ import pay.tessaly.base.Encoder;
  * block computes them again, so its records come back byte for byte. Any thread may call.
  */
 final class SegmentBlocks {
-    /** Level 3 gains 2% on these records, for a quarter more CPU: see journal/segments.md. */
-    private static final int ZSTD_LEVEL = 1;
+    /** It gains 2% over level 1 on these records, and level 3 little more for a third more CPU: see journal/segments.md. */
+    private static final int ZSTD_LEVEL = 2;
 
     /** A context holds native memory, and takes longer to make than a block takes to expand. There are as many as were ever in use at once. */
     private static final Queue<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedQueue<>();

@@ -36,6 +36,7 @@ final class Segments {
     private final ArrayDeque<Long> onDisk = new ArrayDeque<>();
     private Disk.@Nullable File current;
     private long currentBytes;
+    private volatile int files;
 
     /** The segments that were read from the first damage on, and whether what they lost is still missing. */
     private List<Long> damaged = List.of();
@@ -47,6 +48,7 @@ final class Segments {
         this.segmentBytes = segmentBytes;
         paddingBytes = Math.min(MAX_PADDING_BYTES, segmentBytes / 16);
         onDisk.addAll(list(disk));
+        files = onDisk.size();
     }
 
     static List<Long> list(Disk disk) {
@@ -74,6 +76,11 @@ final class Segments {
         return segmentBytes;
     }
 
+    /** About how much of the disk they take. For any thread. */
+    long bytes() {
+        return (long) files * segmentBytes;
+    }
+
     /** The highest number in use, or 0. */
     long last() {
         return onDisk.isEmpty() ? 0 : onDisk.getLast();
@@ -95,6 +102,7 @@ final class Segments {
         current = disk.open(name(segment));
         currentBytes = current.size();
         onDisk.add(segment);
+        files = onDisk.size();
     }
 
     private void retireDamaged(long neededFrom) {

@@ -81,6 +81,7 @@ public final class ShardStore {
     private long keysAtCheckpoint;
     private double segmentsAllowed;
     private int imageBytes;
+    private int checkpointBytes;
     private volatile int copyId;
     private boolean saving;
     private boolean merging;
@@ -314,7 +315,7 @@ public final class ShardStore {
             sealer.tick(checkpointedEnd, history().end());
         }
         long unsealedBytes = Math.max(0, history().end() - Math.max(sealer.sealedUpTo(), cold.outlinedEnd()));
-        storage.budget().report(shard, file().sealedBytes() + unsealedBytes, unsealedBytes);
+        storage.budget().report(shard, file().sealedBytes() + unsealedBytes + checkpointBytes, unsealedBytes);
         if (mayMerge && !merging) {
             mergeIndex();
         }
@@ -378,6 +379,7 @@ public final class ShardStore {
     private void save(CheckpointFile.Draft draft, long historyEnd, byte[] image, Runnable indexing, Runnable then) {
         saving = true;
         imageBytes = image.length;
+        checkpointBytes = image.length;
         long position = draft.walPosition();
         Owner owner = storage.owner();
         jobs.run(

@@ -69,7 +69,6 @@ public final class Storage {
         this.host = host;
         this.node = node;
         this.view = view;
-        budget = new DiskBudget(view, segmentBytes);
         filters = new FilterMemory(host.disk().spareMemoryBytes());
         sealingTurns = new Semaphore(Math.ceilDiv(host.loops().size(), LOOPS_PER_SEALING));
         summaries = new LogSummary.Copies(host.disk());
@@ -85,6 +84,7 @@ public final class Storage {
         long end = recovery.logReader(owner()).recover(summary);
         recovered.putAll(recovery.finish(owner()));
         Segments segments = new Segments(host.disk(), segmentBytes);
+        budget = new DiskBudget(view, segments::bytes);
         segments.markDamaged(
                 recovery.firstGap(),
                 () -> damage.found(DamageCounts.Part.LOG) > damage.repaired(DamageCounts.Part.LOG));

@@ -70,7 +70,7 @@ public enum Metric {
     SEARCH_BACKLOG_BYTES(Type.GAUGE, "History that the search has yet to index, on the shards that this node leads."),
     HISTORY_UNSEALED_BYTES(Type.GAUGE, "History on this node that is not yet sealed and compressed."),
     PADDED_INDEX_KEYS(Type.GAUGE, "Keys of no record, which `tpay age` has put in this node's indexes for a test."),
-    DISK_USED_BYTES(Type.GAUGE, "About how much of its disk this node's histories, indexes and log take."),
+    DISK_USED_BYTES(Type.GAUGE, "About how much of its disk this node's histories, indexes, checkpoints and log take."),
     DISK_BUDGET_BYTES(Type.GAUGE, "How much they may take before old history leaves. It is absent if none may.");
 
     static final List<Metric> ALL = List.of(values());

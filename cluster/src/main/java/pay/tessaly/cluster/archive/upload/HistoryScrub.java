@@ -126,7 +126,9 @@ final class HistoryScrub {
                             }
                             Segment segment = new Segment(gap.from(), records);
                             String name = objects.apply(segment.name(term.shard()));
-                            LOG.warn("{} is missing from its store or damaged, so it is written", name);
+                            if (!isFilling) {
+                                LOG.warn("{} is missing from its store or damaged, so it is written", name);
+                            }
                             noteGap(segment.to(), gap.to());
                             calls.put(name, segment.toBytes(), this::goOn);
                         });

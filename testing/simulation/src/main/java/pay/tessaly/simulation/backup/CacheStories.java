@@ -40,10 +40,6 @@ public final class CacheStories implements Scenario {
     private static final int CHECKOUTS = 1;
     private static final int LEDGER = 2;
 
-    /** What a node's budget sets aside for its log. */
-    private static final int LOG_SEGMENTS = 18;
-
-    private static final int HISTORY_BUDGET_BYTES = 120_000;
     private static final long ROOMY_BUDGET_BYTES = 1_000_000_000;
 
     /** For two rounds of outlining, on nodes that are within their budget. */
@@ -71,25 +67,34 @@ public final class CacheStories implements Scenario {
     }
 
     private void nodesStayWithinTheirBudget() {
-        archive.keepLocal((long) LOG_SEGMENTS * world.shape().logSegmentBytes() + HISTORY_BUDGET_BYTES);
+        orders.sellNew(500);
+        long sealedBefore = bytesIn(world.anyMachine(), "segments");
+        long budget = world.anyMachine().node().diskBudget().usedBytes() + sealedBefore / 2;
+        archive.keepLocal(budget);
         orders.sellNew(700);
         orders.awaitEviction();
-        time.passMs(ROUNDS_MS);
+        time.passMs(30_000);
         for (Machine machine : world.machines()) {
+            long all = bytesOf(machine);
+            Violation.unless(all <= budget, "%s keeps %d bytes of %d", machine, all, budget);
             long sealed = bytesIn(machine, "segments");
-            long all = sealed + bytesIn(machine, "outlines") + bytesIn(machine, "index");
-            Violation.unless(all <= HISTORY_BUDGET_BYTES, "%s keeps %d bytes", machine, all);
-            Violation.unless(sealed > HISTORY_BUDGET_BYTES / 4, "%s keeps only %d bytes of segments", machine, sealed);
+            Violation.unless(sealed > sealedBefore / 8, "%s keeps only %d bytes of segments", machine, sealed);
             Violation.unless(
                     filesOf(machine, LEDGER, "outlines").anyMatch(name -> !isUnevicted(name)),
                     "%s keeps its whole ledger",
                     machine);
         }
         Runnable mend = store.hangRanges();
-        Promotion.expect(client.await("GET", "/v1/checkouts/new-650", ""), "status", "completed");
+        Promotion.expect(client.await("GET", "/v1/checkouts/new-1190", ""), "status", "completed");
         mend.run();
         orders.useAll();
         Violation.unless(new RestoreSteps(world).verify().equals("passed"), "the books don't pass");
+    }
+
+    /** Without what is unsealed, and the checkpoints. */
+    private long bytesOf(Machine machine) {
+        long log = (long) machine.disk().list("log").size() * world.shape().logSegmentBytes();
+        return log + bytesIn(machine, "segments") + bytesIn(machine, "outlines") + bytesIn(machine, "index");
     }
 
     private long bytesIn(Machine machine, String folder) {
