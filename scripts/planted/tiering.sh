@@ -27,7 +27,7 @@ plant peers-not-asked cache-stories replica/Peers 'ask(ableToAnswer(), from, to,
 plant peer-index-not-asked cache-stories replica/Peers 'copyIndex(ableToAnswer(), position, into, then);' 'then.accept(false);'
 plant bare-outline-indexed cache-stories store/HistoryFile 'outline.form() == Outline.Form.BARE' false
 plant backup-fetches-evicted cache-stories store/FileCopies 'outline.from() == at &&' 'false &&'
-plant outline-never-thinned cache-stories store/OutlineMaker 'dropsKeys || thinned.length' 'dropsKeys && thinned.length'
+plant outline-never-thinned cache-stories store/OutlineMaker 'dropsKeys || leaving.size()' 'dropsKeys && leaving.size()'
 
 # What commands may read of it, and what readers do without it.
 plant pending-sale-evicted pending pending/SettledLegs 'compareTo(lastTold) <= 0' 'compareTo(lastTold) != 0'

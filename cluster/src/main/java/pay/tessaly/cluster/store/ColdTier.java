@@ -52,9 +52,14 @@ public final class ColdTier {
         return firstLacking() < outlinedEnd();
     }
 
+    /** Where the outline ends that starts at a position, or 0. */
+    public long endOfOutline(long from) {
+        return outlines().endOf(from);
+    }
+
     /** Where the oldest segment ends that is outlined and not evicted, or 0. */
     public long nextEvictedEnd() {
-        return outlines().endOf(evictedEnd());
+        return endOfOutline(evictedEnd());
     }
 
     /**

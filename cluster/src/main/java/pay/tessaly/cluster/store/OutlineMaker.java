@@ -1,9 +1,9 @@
 package pay.tessaly.cluster.store;
 
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -20,8 +20,8 @@ public final class OutlineMaker {
     /** An outline under this part of its history takes a block or two of the file system, however few records it keeps. */
     private static final int LEAST_THINNED_PART = 512;
 
-    /** One is written again only if that leaves no more than this share of it. */
-    private static final double THINNED_SHARE = 0.75;
+    /** One is written again only if more than this share of its records can leave. */
+    private static final double LEAST_LEAVING_SHARE = 0.1;
 
     private final Supplier<HistoryFile> file;
     private final Jobs jobs;
@@ -62,10 +62,8 @@ public final class OutlineMaker {
     /**
      * Takes out of an outline what it no longer needs: records that a newer rule lets go, and keys that the index has. One of an earlier
      * release kept other records, so it is made again from its segment's, and stays as it is while those can't be had.
-     *
-     * @param then given where it ends
      */
-    public void thin(long position, Evictable rule, LongConsumer then) {
+    public void thin(long position, Evictable rule, Runnable then) {
         jobs.attempt(
                 () -> {
                     Outline outline = outlines().at(position);
@@ -75,14 +73,13 @@ public final class OutlineMaker {
                     return outline;
                 },
                 outline -> {
-                    Runnable done = () -> then.accept(outline.to());
                     if (outline.form() == Outline.Form.OLD && outline.to() <= rule.pinnedFrom()) {
-                        remake(outline, thinForm(), () -> leaving(rule), done, _ -> done.run());
+                        remake(outline, thinForm(), () -> leaving(rule), then, _ -> then.run());
                     } else {
-                        done.run();
+                        then.run();
                     }
                 },
-                damage -> report(damage, () -> then.accept(outlines().end())));
+                damage -> report(damage, then));
     }
 
     private void thin(Outline outline, Evictable rule) {
@@ -91,11 +88,20 @@ public final class OutlineMaker {
         if (!dropsKeys && bytes <= (outline.to() - outline.from()) / LEAST_THINNED_PART) {
             return;
         }
-        byte[] thinned = outlines().thinned(outline, thinForm(), leaving(rule));
-        int tableBytes = outline.pages().getFirst().offset();
-        if (dropsKeys || thinned.length - tableBytes <= THINNED_SHARE * bytes) {
-            outlines().put(thinned, false);
+        List<Item> listed = itemsOf(outline).filter(item -> item.local() != null).toList();
+        Predicate<Item> leaves = leaving(rule);
+        Set<Long> leaving = positionsOf(listed.stream().map(Item::fork).filter(leaves));
+        if (dropsKeys || leaving.size() > LEAST_LEAVING_SHARE * listed.size() ) {
+            outlines().put(outlines().thinned(outline, thinForm(), item -> leaving.contains(item.position())), false);
         }
+    }
+
+    private Stream<Item> itemsOf(Outline outline) {
+        return outlines().listingsOf(outline.from()).stream().flatMap(listing -> listing.items().stream());
+    }
+
+    private static Set<Long> positionsOf(Stream<Item> items) {
+        return items.map(Item::position).collect(Collectors.toSet());
     }
 
     /**
@@ -126,11 +132,7 @@ public final class OutlineMaker {
     }
 
     private Predicate<Item> unlistedIn(Outline outline) {
-        Set<Long> kept = outlines().listingsOf(outline.from()).stream()
-                .map(Outlines.Listing::items)
-                .flatMap(List::stream)
-                .map(Item::position)
-                .collect(Collectors.toSet());
+        Set<Long> kept = positionsOf(itemsOf(outline));
         return item -> !kept.contains(item.position());
     }
 

@@ -1,5 +1,8 @@
 package pay.tessaly.cluster.archive.tier;
 
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.ShardHistory.Evictable;
@@ -18,7 +21,7 @@ import pay.tessaly.cluster.store.ShardStore;
  * <ol>
  *   <li>It notes how far the history goes, and what the state machine can spare of that.
  *   <li>It lets the commands commit that were decided by then, and has a checkpoint taken. They may have brought nothing, and are now never replayed.
- *   <li>It outlines each sealed segment that has no outline, and thins some of the older outlines.
+ *   <li>It outlines each sealed segment that has no outline, and thins the older outlines whose turn it is.
  * </ol>
  */
 final class Outliner {
@@ -33,6 +36,15 @@ final class Outliner {
     private static final long PAUSE_WITHIN_BUDGET_MS = 60_000;
     private static final int THINNED_IN_A_ROUND = 128;
 
+    /** What an outline keeps may be needed for seconds or for weeks. Looking at all of them in each round would take a part of a core. */
+    private static final long FIRST_WAIT_MS = 30_000;
+
+    private static final int WAIT_GROWTH = 3;
+    private static final long MAX_WAIT_MS = 86_400_000;
+
+    /** When an outline is next thinned, and how long it then waits. */
+    private record Look(long dueMs, long from, long waitMs) {}
+
     private final Reactor reactor;
     private final ShardStore store;
     private final DiskBudget budget;
@@ -40,10 +52,9 @@ final class Outliner {
     private long dueWithinBudgetMs = Long.MIN_VALUE;
     private long roundEnd = ShardFiles.START;
     private long checkpointedEnd = ShardFiles.START;
-    private long thinnedUpTo = ShardFiles.START;
+    private long queuedUpTo = ShardFiles.START;
 
-    /** How much outlined history has yet to be thinned by a rule that knows of the last record. */
-    private long unthinnedBytes;
+    private final Queue<Look> looks = new PriorityQueue<>(Comparator.comparingLong(Look::dueMs).thenComparingLong(Look::from));
 
     /** What the next tick goes on with. One segment a tick leaves the disk and the CPU to payments. */
     private @Nullable Runnable next;
@@ -77,7 +88,11 @@ final class Outliner {
     }
 
     private boolean hasWork() {
-        return store.history().end() > roundEnd || nextReach() <= store.sealedUpTo() || unthinnedBytes > 0;
+        return store.history().end() > roundEnd || nextReach() <= store.sealedUpTo() || queuedUpTo < store.cold().outlinedEnd() || isLookDue();
+    }
+
+    private boolean isLookDue() {
+        return !looks.isEmpty() && looks.element().dueMs <= reactor.loop().nowMs();
     }
 
     /** An outline ends where the archive's object does. Nothing is outlined for an archive that may yet be given up. */
@@ -94,8 +109,11 @@ final class Outliner {
             return;
         }
         long end = store.history().end();
-        unthinnedBytes = end > roundEnd ? store.cold().outlinedEnd() - ShardFiles.START : unthinnedBytes;
         roundEnd = end;
+        // A peer's outlines may go further than this replica's history, and so than its index.
+        for (long to; (to = store.cold().endOfOutline(queuedUpTo)) != 0 && to <= end; queuedUpTo = to) {
+            looks.add(new Look(reactor.loop().nowMs(), queuedUpTo, FIRST_WAIT_MS));
+        }
         goOn(
                 COMMIT_MS,
                 () -> store.afterCheckpoint(() -> {
@@ -118,19 +136,15 @@ final class Outliner {
         }
     }
 
-    /** A peer's outlines may go further than this replica's history, and so than its index. */
     private void thinNext(Evictable rule, int left) {
-        long outlinedEnd = store.cold().outlinedEnd();
-        if (left == 0 || unthinnedBytes <= 0 || outlinedEnd > roundEnd) {
+        if (left == 0 || !isLookDue()) {
             finish();
             return;
         }
-        long from = thinnedUpTo < outlinedEnd ? thinnedUpTo : ShardFiles.START;
-        store.outliner().thin(from, rule, to -> {
-            thinnedUpTo = to;
-            unthinnedBytes -= to - from;
-            goOn(0, () -> thinNext(rule, left - 1));
-        });
+        Look look = looks.remove();
+        long nextWaitMs = Math.min(MAX_WAIT_MS, look.waitMs * WAIT_GROWTH);
+        looks.add(new Look(reactor.loop().nowMs() + look.waitMs, look.from, nextWaitMs));
+        store.outliner().thin(look.from, rule, () -> goOn(0, () -> thinNext(rule, left - 1)));
     }
 
     private void finish() {

@@ -221,6 +221,7 @@ public final class CacheStories implements Scenario {
                 () -> outlines.stream().mapToLong(machine.disk()::size).sum();
         long before = bytes.getAsLong();
         holds.forEach(orders::capture);
+        time.passMs(ROUNDS_MS);
         orders.await(() -> bytes.getAsLong() < before - 20L * holds.size(), "the outlines to let the holds go");
     }
 
