@@ -1,12 +1,12 @@
 package pay.tessaly.cluster.store;
 
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.ShardHistory.Evictable;
@@ -88,10 +88,11 @@ public final class OutlineMaker {
         if (!dropsKeys && bytes <= (outline.to() - outline.from()) / LEAST_THINNED_PART) {
             return;
         }
-        List<Item> listed = itemsOf(outline).filter(item -> item.local() != null).toList();
+        List<Item> listed =
+                itemsOf(outline).filter(item -> item.local() != null).toList();
         Predicate<Item> leaves = leaving(rule);
         Set<Long> leaving = positionsOf(listed.stream().map(Item::fork).filter(leaves));
-        if (dropsKeys || leaving.size() > LEAST_LEAVING_SHARE * listed.size() ) {
+        if (dropsKeys || leaving.size() > LEAST_LEAVING_SHARE * listed.size()) {
             outlines().put(outlines().thinned(outline, thinForm(), item -> leaving.contains(item.position())), false);
         }
     }

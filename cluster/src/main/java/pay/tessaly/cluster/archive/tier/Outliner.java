@@ -54,7 +54,8 @@ final class Outliner {
     private long checkpointedEnd = ShardFiles.START;
     private long queuedUpTo = ShardFiles.START;
 
-    private final Queue<Look> looks = new PriorityQueue<>(Comparator.comparingLong(Look::dueMs).thenComparingLong(Look::from));
+    private final Queue<Look> looks =
+            new PriorityQueue<>(Comparator.comparingLong(Look::dueMs).thenComparingLong(Look::from));
 
     /** What the next tick goes on with. One segment a tick leaves the disk and the CPU to payments. */
     private @Nullable Runnable next;
@@ -88,7 +89,10 @@ final class Outliner {
     }
 
     private boolean hasWork() {
-        return store.history().end() > roundEnd || nextReach() <= store.sealedUpTo() || queuedUpTo < store.cold().outlinedEnd() || isLookDue();
+        return store.history().end() > roundEnd
+                || nextReach() <= store.sealedUpTo()
+                || queuedUpTo < store.cold().outlinedEnd()
+                || isLookDue();
     }
 
     private boolean isLookDue() {
