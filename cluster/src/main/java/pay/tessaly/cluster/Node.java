@@ -118,7 +118,10 @@ public final class Node {
             int index = reactors.size();
             MessageBatcher messageBatcher =
                     new MessageBatcher(loop, view, (address, packet) -> send(index, address, packet));
-            Relay relay = new Relay(index, loop, messageBatcher, view, owner);
+            if (index >= roles.pairs()) {
+messageBatcher.tick().runAhead();
+}
+Relay relay = new Relay(index, loop, messageBatcher, view, owner);
             Router router = new Router(index, loop, messageBatcher, relay, view);
             Reactor reactor = new Reactor(
                     index, loop, messageBatcher, router, view, host.background().get());

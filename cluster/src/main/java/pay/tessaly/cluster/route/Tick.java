@@ -22,11 +22,15 @@ public final class Tick {
     /** Ticks make for fewer messages, which mustn't end them. */
     private static final double HYSTERESIS = 2;
 
-    private final Loop loop;
+    /** A front reactor ticks this much earlier, or what it reads would just miss the rounds of the same tick. */
+private static final long FRONT_AHEAD_MS = 1;
+
+private final Loop loop;
     private final RateMeter messages;
     private final ArrayDeque<Runnable> answers = new ArrayDeque<>();
     private final ArrayDeque<Runnable> rounds = new ArrayDeque<>();
-    private boolean ticking;
+    private long aheadMs;
+private boolean ticking;
     private boolean gathering;
 
     Tick(Loop loop) {
@@ -34,7 +38,12 @@ public final class Tick {
         messages = new RateMeter(loop.nowMs());
     }
 
-    void countMessage() {
+    /** For a reactor that has no replicas. */
+public void runAhead() {
+aheadMs = FRONT_AHEAD_MS;
+}
+
+void countMessage() {
         messages.count();
         if (!ticking && messages.perS(loop.nowMs()) >= BUSY_MESSAGES_PER_S) {
             ticking = true;
@@ -64,7 +73,7 @@ public final class Tick {
     }
 
     private long nextMs() {
-        return loop.nowMs() + PERIOD_MS - Math.floorMod(loop.wallMs(), PERIOD_MS);
+        return loop.nowMs() + PERIOD_MS - Math.floorMod(loop.wallMs() + aheadMs, PERIOD_MS);
     }
 
     private void beginAt(long dueMs) {
