@@ -119,9 +119,9 @@ public final class Node {
             MessageBatcher messageBatcher =
                     new MessageBatcher(loop, view, (address, packet) -> send(index, address, packet));
             if (index >= roles.pairs()) {
-messageBatcher.tick().runAhead();
-}
-Relay relay = new Relay(index, loop, messageBatcher, view, owner);
+                messageBatcher.tick().runAhead();
+            }
+            Relay relay = new Relay(index, loop, messageBatcher, view, owner);
             Router router = new Router(index, loop, messageBatcher, relay, view);
             Reactor reactor = new Reactor(
                     index, loop, messageBatcher, router, view, host.background().get());

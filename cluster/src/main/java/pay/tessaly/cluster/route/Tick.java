@@ -23,14 +23,14 @@ public final class Tick {
     private static final double HYSTERESIS = 2;
 
     /** A front reactor ticks this much earlier, or what it reads would just miss the rounds of the same tick. */
-private static final long FRONT_AHEAD_MS = 1;
+    private static final long FRONT_AHEAD_MS = 1;
 
-private final Loop loop;
+    private final Loop loop;
     private final RateMeter messages;
     private final ArrayDeque<Runnable> answers = new ArrayDeque<>();
     private final ArrayDeque<Runnable> rounds = new ArrayDeque<>();
     private long aheadMs;
-private boolean ticking;
+    private boolean ticking;
     private boolean gathering;
 
     Tick(Loop loop) {
@@ -39,11 +39,11 @@ private boolean ticking;
     }
 
     /** For a reactor that has no replicas. */
-public void runAhead() {
-aheadMs = FRONT_AHEAD_MS;
-}
+    public void runAhead() {
+        aheadMs = FRONT_AHEAD_MS;
+    }
 
-void countMessage() {
+    void countMessage() {
         messages.count();
         if (!ticking && messages.perS(loop.nowMs()) >= BUSY_MESSAGES_PER_S) {
             ticking = true;

@@ -45,14 +45,14 @@ class TickTest {
     }
 
     @Test
-void aFrontReactorTicksAMillisecondBeforeTheRounds() {
-tick.runAhead();
-work(20, 3000);
-assertThat(timesOfDayMs.subList(1000, 2900)).allMatch(ms -> (ms + 1) % Tick.PERIOD_MS == 0);
-}
+    void aFrontReactorTicksAMillisecondBeforeTheRounds() {
+        tick.runAhead();
+        work(20, 3000);
+        assertThat(timesOfDayMs.subList(1000, 2900)).allMatch(ms -> (ms + 1) % Tick.PERIOD_MS == 0);
+    }
 
-@Test
-void aStepOfTheClockDelaysNoTick() {
+    @Test
+    void aStepOfTheClockDelaysNoTick() {
         work(20, 2000);
         loop.setWallErrorMs(-3_600_001);
         work(20, 100);
