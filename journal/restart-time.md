@@ -1,6 +1,6 @@
 # From a power cut back to selling
 
-**Problem.** When all nodes lost power, clients were refused for 10 to 24 s after the nodes started again. The aim is 8 s, at 7,000 realistic checkouts a second. **It is missed by 2 to 3 s.**
+**Problem.** When all nodes lost power, clients were refused for 10 to 24 s after the nodes started again. The aim is 8 s, at 7,000 realistic checkouts a second. A first round of changes missed it by 2 to 3 s, and [a second](#overlapping-the-steps) followed.
 
 **The measure.** `tpay bench workloads/power-return.json --base 7000 --tls`, with four cores for each node and four for the gateway and the load, after `tpay train`. The nodes are killed, so their files stay in the page cache, which a real cut would empty.
 A time counts from their start to the end of the last second in which over 1% of attempts failed. Other work ran on the machine's other cores. Every audit was clean.
@@ -39,12 +39,36 @@ Each row is one traced run, with all the rows above it, so small differences mea
 
 **Wrong guesses.** We took the slow pages for cold TLS, and then for a parser of low priority that the refusals starved. But the nodes had idle CPU by then, and pages were as slow before the fault. It was the gateway's own latency, some eight times in a row.
 
+## Overlapping the steps
+
+The four steps ran one after the other, though two wait for a CPU and two for other machines. These changes were made on a machine with three to six times as much work as CPUs, so each is judged by its own count or CPU time.
+
+| Change | Why | By itself |
+| --- | --- | --- |
+| The replay goes in slices of 5 ms, and the feed's reader comes first (`Replays`) | A reactor replayed all its shards in one go. Until then no peer got an answer, and nobody could read the feed | In a traced run the feed was first asked for 2 s before the slowest node's replay ended. Before, it was 2.9 s after the reader's node had ended its own |
+| The restart rule and the doubt begin before the replay | The rule reads only the log. The feed's end must be seen after a shard's doubt began, so each late shard would have needed it anew | One proof of the end serves all shards |
+| Replicas that start in doubt elect at once | Each first listened for 700 ms, in case it had renewed a lease. But since 0.5 a vote tells of that lease | In the simulation, leaders after 0.3 s, where the directory still takes 1.1 |
+| A checkpoint after 10 to 20 s, if the log outweighs the image 16 times | Seven to fourteen segments are up to 50 s of this sale. A full node takes them that often anyway, so it does no more | At 3,000 a second, a node replayed the last 7 s of the sale, and not all 30. The cost in the tail at this rate wasn't measured |
+| A short feed is read beside its first row too | Two requests in a row came first | With the elections, 4.5 s became 3.1 in `RestartTimeTest`, and 3.7 became 3.2 for a long feed |
+| A short page ends the feed if a longer one has come by the time it is vouched for | The short one mostly comes first | One request of five in a row |
+| TLS is set up while the log is read | Most of its time goes to loading a signed library, which the ahead-of-time cache can't hold | 0.74 s of CPU on another core |
+| Workers keep the usual priority for 10 s | They parse the feed, now beside the replay | A page had waited 1.3 s for its parser on the crowded machine |
+| No hand-back during the comparison | A new reader starts from nothing | One traced run lost 1.1 s to that |
+
+The rule itself is unchanged. A replica that is admitted and still replays is like one that was admitted and then stalled.
+
+**What failed.** The early checkpoints first came at a fixed two segments, and all 13 shards took theirs within 1.5 s. The bound is now drawn for each, like the later one.
+We suspected the rehearsal, whose low priority could hold a class's lock, of the seconds before a replica is admitted. Samples of the reactors showed only the replay, in slices that were then 128 KiB, between the dozen messages of an admission.
+
+**`marketplace.json`** once accepted only 4% in the 18 s after all nodes were killed. Its nodes are down for three of those, and it has no ahead-of-time cache. On the crowded machine we saw 13 s from their start to the first sale:
+2.5 for the JVM, 4.8 for 25 replicas' cold images and logs, and 5 for the comparison, which the hand-back restarted and which late captures kept extending. So by our reading it was the same wait, and the workload ends soon after it.
+
 ## Left to try
 
 | Option | Would save | Why not yet |
 | --- | --- | --- |
-| More checkpoints | About 1 s, by one run. A longer sale can have more log to replay than this one's | Its cost at capacity and with large ledgers wasn't measured |
-| Reading the feed during the replay | Up to 3 s, since it waits for the gateway and not for a CPU | Only a leader has a reader, and knows where to start |
+| Replaying on the fronts' cores too | Up to half of the replay | They are busy refusing, and the comparison now takes longer |
+| Keeping the last replayed entries for a follower | A copy of the state for each follower that the crash left a few entries behind | The other two serve meanwhile |
 | Taking the backlog faster | 1 to 2 s, between the first accepted checkout and the last refusal | Cold nodes already take two to three times the offered rate then |
 
 With a synchronous archive there is no comparison. That wasn't timed.

@@ -27,4 +27,9 @@ A backup now waits up to 2 s for leaders, and none of those seeds fails. A new l
 **Test.** `SlowCommitsTest` keeps the old limits over 31 seeds. The suite `false-alarms` counts the elections, and finds the planted bug `slow-followers-depose`.
 
 **At a second for each sync,** three tries began no backup in 3 of 40 seeds, once other changes had shifted them, against 1 of 40 before. In the one that we traced, the directory had no leader for 13 s after a hand-over,
-and the tries were used up in 6 s. A try now waits up to 5 s for leaders, and 1 of 40 seeds still fails. We didn't find out why that election took so long.
+and the tries were used up in 6 s. A try now waits up to 5 s for leaders, and 1 of 40 seeds still fails.
+
+**Why that election is long.** We traced every vote in two such seeds. A hand-over begins just as the disks turn slow. The heir's call for votes waits a second for its sync, so the leader gives it up and commits an empty entry. That call then deposes the leader, and can't win.
+The other two stand together, since both have outwaited their turns behind one sync, and the heir goes on raising the term with its short log. Four terms of one to four syncs each follow, and nothing is stuck.
+
+We had the loser of a split vote yield for five more syncs. That changed nothing: in 80 seeds, 17 shards went over 5 s without a lease either way, the longest for 11.4 s, and one backup failed. It wasn't kept.

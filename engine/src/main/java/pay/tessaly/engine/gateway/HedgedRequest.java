@@ -6,7 +6,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.http.Response;
 
 /**
- * Sends copies of a read until one is answered. After a restart, clients are refused until some ten requests for the feed have been answered
+ * Sends copies of a read until one is answered. After a restart, clients are refused until some five requests for the feed have been answered
  * in a row, so each one that a brownout loses, fails or slows would prolong the outage by seconds.
  */
 final class HedgedRequest {
