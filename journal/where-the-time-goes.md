@@ -2,3 +2,75 @@
 
 **The questions that only separate machines can answer.** At full size, how far is a checkout's wait from the least that the hardware needs, in which hops, and what are the machines doing meanwhile?
 Where does the system give out when the load, the data and the machines grow? The shapes are three servers of four cores, and the target's six of eight.
+
+## Method
+
+The machines were virtual, on AMD EPYC. Their packets went through tunnels on their own cores, with a round trip of at least 2 ms. **Their hosts took from 2% to half of their time, and that moved the tail more than any switch.**
+The gateways and the load had machines of their own. Each column is one run.
+
+The hops are from [the tracer](tracing.md). "Typical" is the mean of the middle tenth of checkouts, and "slowest" that of the slowest 1%. The gateway's own work is left out.
+Threads' time on a CPU and in its queue is the kernel's count. Their stacks were sampled by the wall clock for 12 s, which divides the rest.
+
+**The limit** is 18 ms. A checkout needs eight round trips in turn: the client's, two to the gateway, one to the ledger, and four commits. It also needs four syncs, which took 0.5 ms each.
+[The floor](floor.md), a server that does only the unavoidable work, added about 52 ms at the median on the 3 × 4 machines, at 98 µs a checkout. Its p99 was 121 ms in one half minute, and 1,083 in the next.
+
+## Before: 22036d64
+
+The small cluster played `sale.json` at 25,000 a second, measured from second 30 to 60. The large one played `opening.json`, with one zone of three cut off and powered down from second 204 to 304. Both audits were clean.
+Its indexes were meant to be padded, but `tpay age` ran out of memory, so **take its books as empty.**
+
+| Typical / slowest, ms | Limit | 3 × 4 | 6 × 8: the burst of 40,000 | The plateau of 25,000 | A zone down | It returns |
+| --- | --- | --- | --- | --- | --- | --- |
+| The client, the node and the leader, both ways | 2 | 22 / 111 | 13 / 26 | 9 / 55 | 14 / 1,206 | 12 / 359 |
+| To the gateway and back, twice | 4 | 32 / 126 | 23 / 237 | 13 / 31 | 20 / 57 | 18 / 217 |
+| Waiting for four rounds to start | 0 | 31 / 115 | 31 / 70 | 15 / 42 | 42 / 182 | 30 / 347 |
+| The four rounds | 10 | 38 / 86 | 41 / 79 | 22 / 56 | 60 / 279 | 42 / 420 |
+| The outbox, and the ledger and back | 2 | 27 / 127 | 30 / 65 | 12 / 37 | 27 / 1,549 | 28 / 281 |
+| **All** | **18** | **150 / 565** | **138 / 477** | **71 / 221** | **163 / 3,273** | **130 / 1,624** |
+| Accepted | | All | All | All | All | 99.75% |
+
+| What a thread did, in % of its time | On a CPU | Queued for one | Of those two: in sockets; in files | Stopped for the collector | Waiting for work |
+| --- | --- | --- | --- | --- | --- |
+| 3 × 4: a shard reactor | 38 | 24 | 7; 3 | 2 | 42 |
+| A front reactor | 30 | 36 | 21; 0 | 1 | 39 |
+| 6 × 8, plateau: a shard reactor | 29 | 24 | 12; 1 | 1 | 60 |
+| A front reactor | 20 | 17 | 11; 0 | 1 | 72 |
+
+The first two columns and the others are from different seconds, so a row doesn't add up to 100. The log's thread was in a sync for 25% and 44% of its time.
+A small server's four cores went to the node (1.9), the tunnel and interrupts (0.7), the host (0.2) and idleness (0.5). We couldn't attribute the rest. The nodes took 227 and 595 µs a checkout.
+
+| Why the last were last | Evidence |
+| --- | --- |
+| 3 × 4: **a slower machine** | One node led 62 of the slowest 68. It took 15% more CPU than the best, and lost five times as much to its host. It was the slowest in the rehearsal too |
+| The burst: **its first seconds** | 127 of 132 began in its first ten seconds, under every leader. Half of their time was in the gateway's hop, which includes new connections, and the simulator's own cold code. We didn't tell those apart |
+| The plateau: **a slower machine** | One node of six, which lost 1.1 cores to its host, led 126 of 238, most of them within 10 s |
+| A zone down: **a fault, and then its repair** | 30 of 208 met the cut. 177 came 80 s later, while the lost replicas were being rebuilt. One node was then losing 3.5 of its cores to the host, and its shards had no third replica to go around it. Every live node also had full collections |
+| It returns: **the same node** | It led 178 of 221. The refusals were a bug: [two moves passed for a restart](bugs/two-moves-pass-for-a-restart.md) |
+
+**So the machines mostly wait, but for a CPU, and not for each other.** No hop stands out: each takes two to four times its limit on the large cluster, and four to fifteen times on the small one.
+
+## What we tried
+
+A run took turns of 6 s with each switch. These are the typical waits of each turn, in ms. The run on 6 × 8 with eight reactors was stopped before its audit ended, and the others' audits were clean.
+
+| Shape and build | Switch | Turns | A reactor's queueing for a CPU, to its running |
+| --- | --- | --- | --- |
+| 3 × 4, 22036d64 | None, so reactors are pinned | 95; 109; 96; 85; 102 | 0.8 |
+| | Not pinned | 142; 187; 159; 114; 190 | 1.4 |
+| | Background threads in `SCHED_IDLE` | 105; 112; 90; 101; 123 | 0.8 |
+| 3 × 4, f5032bff | None | 142; 99; 98; 109 | 0.8 |
+| | Four rounds and 24 outbox batches in flight | 111; 97; 121; 109 | 0.9 |
+| | Shard reactors and answers wait for no tick | 130; 93; 159; 106 | 0.8 |
+| | That, with a tick of 6 ms on the fronts | 118; 88; 126; 100 | 0.7 |
+| | A tick of 6 ms, with rounds overlapped | 116; 92; 133; 105 | 0.8 |
+| 6 × 8, f5032bff, `sale-real.json` | None, so reactors aren't pinned | 134; 75; 111; 68; 154 | 1.1 |
+| | **Pinned** | 92; 66; 111; 72; 91 | 0.6 |
+| | A tick of 6 ms | 76; 87; 97; 123; 144 | 1.1 |
+| | Both | 63; 85; 63; 88; 102 | 0.5 |
+| The same, with four reactors in place of eight | None | 74; 106; 60; 83; 96 | 0.2 |
+| | Pinned | 73; 60; 97; 71; 136 | 0.1 |
+
+- **Pinning is the one gain,** so nodes of six and eight cores now pin too (b6fee936). [Our earlier guess](loops-on-separate-machines.md), that it hurts beside a tunnel, was wrong.
+- **No change to ticks or rounds shows.** We expected overlap to halve the waits for rounds. But a round is late because its threads are, and more rounds make them later.
+- Half as many reactors took a third less CPU on 6 × 8 (424 µs against 642), and 18% less on 3 × 4 (176 against 213), with no shorter wait. They would also halve what a node can carry, so the default stays.
+- The full collections came from a young space of a fixed size, beside about 30 MB of live heap for each replica. It may now shrink (abe6fdcf).
