@@ -108,6 +108,7 @@ const READS = [
   "checkouts/busy-1",
   "checkouts/sold-50-0",
   "checkouts/sold-50-0/timeline",
+  "checkouts/busy-1/refund-preview",
   "checkouts/busy-1/entries",
   "checkouts/sold-50-0/entries",
   "checkouts/busy-0/entries",
@@ -125,11 +126,14 @@ const READS = [
   "search/checkouts?shopper=nobody",
   "search/checkouts?shopper=regular&limit=1000",
   "recent-checkouts?limit=50",
+  "waiting-checkouts?limit=50",
+  "approvals",
   "trial-balance",
   "ledger-summary?from=2020-01-01&to=2099-12-31",
   "payout-run-preview?currency=USD",
   "reconciliation",
   "overview",
+  "overview/history",
   `backup/1/history?from=${HISTORY_START}`,
 ];
 
