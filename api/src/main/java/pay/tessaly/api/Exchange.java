@@ -61,6 +61,11 @@ public final class Exchange {
     private final ReadBudget budget;
     private final Seal seal;
     private final long startedMs;
+
+    // By the time of the answer the request has left the processor's cache, so these two are noted at the start.
+    private final boolean isRead;
+    private final boolean asksToWait;
+
     private final @Nullable SpanContext caller;
 
     /** Null unless the request is traced. Only a caller with a key can ask for that. */
@@ -101,6 +106,8 @@ public final class Exchange {
         this.log = log;
         startedMs = reactor.loop().nowMs();
         target = new Target(request.target());
+        isRead = request.method().equals("GET") || request.method().equals("HEAD");
+        asksToWait = target.asksToWait();
         caller = SpanContext.parse(request.headers().get("traceparent"));
     }
 
@@ -195,7 +202,11 @@ public final class Exchange {
     }
 
     public boolean isRead() {
-        return request.method().equals("GET") || request.method().equals("HEAD");
+        return isRead;
+    }
+
+    boolean asksToWait() {
+        return asksToWait;
     }
 
     /** A segment of the path that must be an id. Nothing can have been saved under a bad one. */

@@ -1,9 +1,7 @@
 package pay.tessaly.api;
 
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -196,12 +194,12 @@ public final class Fields {
     }
 
     /** An object whose values are all strings. */
-    public Map<String, String> textsByName(String name, int max) {
+    public SortedMap<String, String> textsByName(String name, int max) {
         List<JsonValue> pairs = field(name).members();
         if (!field(name).is(Kind.OBJECT) || pairs.size() > max || !areStrings(pairs)) {
             throw invalid(name, "must be an object of at most " + max + " strings");
         }
-        Map<String, String> texts = new LinkedHashMap<>();
+        SortedMap<String, String> texts = new TreeMap<>();
         for (JsonValue pair : pairs) {
             texts.put(pair.name(), pair.text());
         }

@@ -35,7 +35,7 @@ final class RequestLog {
     void answered(Exchange exchange, @Nullable Counted route, int status, long durationMs) {
         Meters.RouteMeter meter = route == null ? unrouted : route.meter;
         meter.answered(status);
-        if (!exchange.target().asksToWait()) {
+        if (!exchange.asksToWait()) {
             meter.took(durationMs);
         }
         if (route != null && isAdminChange(exchange, route.route.access(), status)) {

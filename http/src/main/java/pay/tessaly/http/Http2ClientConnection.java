@@ -19,6 +19,10 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
     private final Origin origin;
     private final Owner owner;
     private final RestingStreams resting;
+
+    /** The call that was woken last. Most end with their next frame, and so never cost a cache miss in the map of streams. */
+    private @Nullable Call woken;
+
     private int streamsMax;
     private int nextStreamId = 1;
     private boolean opening = true;
@@ -36,7 +40,10 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
         super(channel, usesHuffman);
         this.origin = origin;
         this.owner = owner;
-        resting = new RestingStreams(guard, call -> streams.put(call.id, call));
+        resting = new RestingStreams(guard, call -> {
+            shelveWoken();
+            woken = call;
+        });
     }
 
     @Override
@@ -66,14 +73,35 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
     }
 
     private int openCalls() {
-        return streams.size() + resting.size();
+        return streams.size() + resting.size() + (woken == null ? 0 : 1);
+    }
+
+    private void shelveWoken() {
+        if (woken != null) {
+            streams.put(woken.id, woken);
+            woken = null;
+        }
+    }
+
+    private List<Call> awakeCalls() {
+        shelveWoken();
+        return List.copyOf(streams.values());
+    }
+
+    @Override
+    void remove(Call call) {
+        if (call == woken) {
+            woken = null;
+        } else {
+            super.remove(call);
+        }
     }
 
     @Override
     @Nullable
     Call find(int streamId) {
         resting.wake(streamId);
-        return streams.get(streamId);
+        return woken != null && woken.id == streamId ? woken : streams.get(streamId);
     }
 
     @Override
@@ -220,7 +248,7 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
     private void failAbove(int streamId, Response how) {
         draining = true;
         resting.wakeThoseDueBy(Long.MAX_VALUE);
-        for (Call call : List.copyOf(streams.values())) {
+        for (Call call : awakeCalls()) {
             if (call.id > streamId) {
                 fail(call, how);
             }
@@ -261,7 +289,7 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
 
     private void cancelOverdue(long nowNs) {
         earliestDeadlineNs = resting.wakeThoseDueBy(nowNs);
-        for (Call call : List.copyOf(streams.values())) {
+        for (Call call : awakeCalls()) {
             if (call.deadlineNs <= nowNs) {
                 cancel(call);
             } else {

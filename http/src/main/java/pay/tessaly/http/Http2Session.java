@@ -83,7 +83,7 @@ abstract class Http2Session<S extends Http2Stream> implements FrameReader.Listen
         return streams.get(streamId);
     }
 
-    final void remove(S stream) {
+    void remove(S stream) {
         streams.remove(stream.id);
         if (stream.unsentBytes() > 0) {
             blocked.remove(stream);

@@ -1,5 +1,6 @@
 package pay.tessaly.api.payments;
 
+import java.util.SortedMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Map;
@@ -29,7 +30,7 @@ final class Notes {
         if (!body.has("metadata")) {
             return Metadata.NONE;
         }
-        Map<String, String> pairs = body.textsByName("metadata", Metadata.MAX_PAIRS);
+        SortedMap<String, String> pairs = body.textsByName("metadata", Metadata.MAX_PAIRS);
         int bytes = 0;
         for (Map.Entry<String, String> pair : pairs.entrySet()) {
             if (!Ids.isValid(pair.getKey())) {

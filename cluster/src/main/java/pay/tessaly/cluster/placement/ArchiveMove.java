@@ -42,7 +42,8 @@ public final class ArchiveMove {
     }
 
     public static boolean isAwaited(Placement placement) {
-        return Long.toString(placement.clusterId()).equals(placement.settings().get(AWAITED));
+        String awaited = placement.settings().get(AWAITED);
+        return awaited != null && awaited.equals(Long.toString(placement.clusterId()));
     }
 
     /** These changes, and the end of any such wait. */

@@ -1,5 +1,6 @@
 package pay.tessaly.engine.recovery;
 
+import java.util.function.Function;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.placement.Placement;
@@ -14,11 +15,13 @@ public final class Era {
     private static final String BEGAN_AT = "era-began";
     public static final Map<String, String> NONE = Map.of(SETTING, "", BEGAN_AT, "");
 
+    private static final Function<Placement, String> READER = placement -> placement.settings().getOrDefault(SETTING, "");
+
     private Era() {}
 
     /** Empty until such a resume. A restore that loses nothing keeps it. */
     public static String of(Placement placement) {
-        return placement.settings().getOrDefault(SETTING, "");
+        return placement.derive(READER);
     }
 
     /** Whether a request that names this era, or none, may be about something that a restore lost. */

@@ -1,5 +1,6 @@
 package pay.tessaly.money.checkout;
 
+import java.util.SortedMap;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
@@ -23,8 +24,13 @@ public final class Metadata implements Encodable {
     private final Text form;
 
     public Metadata(Map<String, String> pairs) {
+        this(new TreeMap<>(pairs));
+    }
+
+    /** @param pairs in their names' natural order */
+    public Metadata(SortedMap<String, String> pairs) {
         Encoder out = new Encoder(256).number(pairs.size());
-        new TreeMap<>(pairs).forEach((name, value) -> out.text(name).text(value));
+        pairs.forEach((name, value) -> out.text(name).text(value));
         form = new Text(out.array(), 0, out.size());
     }
 
