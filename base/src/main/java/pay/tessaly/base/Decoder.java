@@ -26,12 +26,22 @@ public final class Decoder {
     }
 
     public long number() {
-        int from = offset;
-        if (from < end && buffer[from] >= 0) {
-            return buffer[offset++];
+        return offset < end && buffer[offset] >= 0 ? buffer[offset++] : longNumber();
+    }
+
+    /** Apart, so that the usual case is small enough to be inlined everywhere. */
+    private long longNumber() {
+        long value = 0;
+        int at = offset;
+        for (int shift = 0; shift < Long.SIZE && at < end; shift += 7) {
+            byte next = buffer[at++];
+            value |= (next & 0x7FL) << shift;
+            if (next >= 0) {
+                offset = at;
+                return value;
+            }
         }
-        offset = Varint.end(buffer, from, end);
-        return Varint.value(buffer, from, offset);
+        throw new MalformedException("a number is cut short, or is longer than ten bytes");
     }
 
     /** A number from 0 to {@link Integer#MAX_VALUE}. */

@@ -9,6 +9,7 @@ import java.util.zip.CRC32C;
 
 /** Builds the binary form of a command, message or stored record. {@link Decoder} reads it back. */
 public final class Encoder {
+    private static final int MAX_NUMBER_BYTES = 10;
     private static final int SPARE_SHARE = 64;
 
     private byte[] buffer;
@@ -33,7 +34,7 @@ public final class Encoder {
 
     /** Apart, so that the usual case is small enough to be inlined everywhere. */
     private Encoder longNumber(long value) {
-        reserve(Varint.MAX_BYTES);
+        reserve(MAX_NUMBER_BYTES);
         int at = size;
         long rest = value;
         for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
@@ -154,7 +155,7 @@ public final class Encoder {
     Encoder insertLength(int offset) {
         int length = size - offset;
         int lengthBytes = number(length).size - offset - length;
-        reserve(Varint.MAX_BYTES);
+        reserve(MAX_NUMBER_BYTES);
         System.arraycopy(buffer, offset, buffer, offset + lengthBytes, length);
         int end = size;
         return cutTo(offset).number(length).cutTo(end);
