@@ -1,9 +1,9 @@
 package pay.tessaly.api.payments;
 
-import java.util.SortedMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Map;
+import java.util.SortedMap;
 import java.util.regex.Pattern;
 import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Exchange;

@@ -1,7 +1,7 @@
 package pay.tessaly.engine.recovery;
 
-import java.util.function.Function;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.placement.Placement;
 
@@ -15,13 +15,17 @@ public final class Era {
     private static final String BEGAN_AT = "era-began";
     public static final Map<String, String> NONE = Map.of(SETTING, "", BEGAN_AT, "");
 
-    private static final Function<Placement, String> READER = placement -> placement.settings().getOrDefault(SETTING, "");
+    private static final Function<Placement, String> READER = Era::read;
 
     private Era() {}
 
     /** Empty until such a resume. A restore that loses nothing keeps it. */
     public static String of(Placement placement) {
         return placement.derive(READER);
+    }
+
+    private static String read(Placement placement) {
+        return placement.settings().getOrDefault(SETTING, "");
     }
 
     /** Whether a request that names this era, or none, may be about something that a restore lost. */
