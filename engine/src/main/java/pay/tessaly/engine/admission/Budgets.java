@@ -108,7 +108,7 @@ public final class Budgets implements Topic<CallCounts> {
                                 mayAbsentLead()
                                         ? Math.max(1.0, nodes) / members().size()
                                         : 1);
-                neededMs = result.answer().sum(most.limitsAny() ? Count.SENT : Count.REFUSED, Priority.ALL) > 0
+                neededMs = result.answer().sum(most.limitsAny() ? Count.SENT : Count.REFUSED, Priority.SERVICES) > 0
                         ? nowMs
                         : neededMs;
                 heardMostMs = 2 * nodes > lease.nodes() || !lease.limitsAny() ? nowMs : heardMostMs;

@@ -2,6 +2,7 @@ package pay.tessaly.engine.admission;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -10,9 +11,9 @@ import pay.tessaly.base.Encoder;
 public final class CallCounts implements Encodable {
     /** What an open call asks of the gateway. */
     public enum State {
-        /** It is queued or under way. */
+        /** It has a place in its lane's line: it is queued or under way, or waits for its turn at the gateway. */
         ACTIVE,
-        /** Its last request got no answer, or it has been refused again and again. */
+        /** It has lost its place to an outage, or is stuck. */
         OVERDUE,
         /** It waits for something other than capacity, such as a bank's decision. */
         WAITING
@@ -21,6 +22,7 @@ public final class CallCounts implements Encodable {
     /** Those from {@code OPEN} on are a node's readings. The others count what has happened since the last report. */
     public enum Count {
         OPENED,
+        /** Calls that the gateway has dealt with. A bank may still have to decide. */
         SETTLED,
         SENT,
         /** Requests that took no turn, less turns that made no request. */
@@ -28,10 +30,10 @@ public final class CallCounts implements Encodable {
         ANSWERED,
         ANSWER_MS,
         REFUSED,
-        /** Those that were their call's first request. */
+        /** Only release 0.6 counts these. The cells are kept for as long as it may be a peer. */
         REFUSED_AT_ONCE,
         REFUSAL_MS,
-        /** Calls that are reserved, active or overdue. */
+        /** Calls that are in line. */
         OPEN,
         /** Calls that are reserved or queued. An authorization counts with the captures that it will bring. */
         QUEUED,
@@ -42,26 +44,32 @@ public final class CallCounts implements Encodable {
         SHOPPERS_CALLS
     }
 
+    /** What the gateway has shown of a lane. */
+    public enum Sign {
+        /** It is working its way through the lane's calls, though it may have served none just now. */
+        MOVING,
+        /** It has served one that had lost its place. */
+        OVERDUE_SERVED
+    }
+
     private static final int LANES = Priority.ALL.size();
     private static final int STATES = State.values().length;
+    private static final int CELLS = (STATES + Count.values().length) * LANES;
 
-    private final long[] cells = new long[(STATES + Count.values().length) * LANES];
+    private final long[] cells = new long[CELLS];
 
     /** The time of day at which the oldest of the calls that were refused was opened. */
-    private final long[] oldestMs = new long[LANES];
+    private final long[] oldestMs = new long[Priority.SERVICES.size()];
 
-    /** For the {@link RunLane}. They stay on their node. */
-    long runsOwed;
-
-    long runsServed;
+    /** A bit for each sign and service. */
+    private int signs;
 
     public CallCounts() {
         clear();
     }
 
     public void clear() {
-        runsOwed = 0;
-        runsServed = 0;
+        signs = 0;
         Arrays.fill(cells, 0);
         Arrays.fill(oldestMs, Long.MAX_VALUE);
     }
@@ -70,27 +78,31 @@ public final class CallCounts implements Encodable {
         cells[state.ordinal() * LANES + lane.ordinal()] += calls;
     }
 
+    /** It counts for the lane's service. */
     public void add(Count count, Priority lane, long amount) {
-        cells[(STATES + count.ordinal()) * LANES + lane.ordinal()] += amount;
+        cells[(STATES + count.ordinal()) * LANES + lane.service().ordinal()] += amount;
     }
 
-    /** A run's payout takes a place in the runs' window. It counts as waiting meanwhile, since it has none among the single payouts. */
-    public void runPayoutOpened() {
-        runsOwed++;
+    public void add(Sign sign, Priority lane) {
+        signs |= bitOf(sign, lane);
     }
 
-    public void runPayoutLeft(boolean wasServed) {
-        runsOwed--;
-        runsServed += wasServed ? 1 : 0;
+    boolean has(Sign sign, Priority lane) {
+        return (signs & bitOf(sign, lane)) != 0;
+    }
+
+    private static int bitOf(Sign sign, Priority lane) {
+        return 1 << (sign.ordinal() * Priority.SERVICES.size() + lane.service().ordinal());
     }
 
     public void refusedCallOf(Priority lane, long sinceMs) {
-        oldestMs[lane.ordinal()] = Math.min(oldestMs(lane), sinceMs);
+        oldestMs[lane.service().ordinal()] = Math.min(oldestMs(lane), sinceMs);
     }
 
     CallCounts add(CallCounts other) {
         Arrays.setAll(cells, cell -> cells[cell] + other.cells[cell]);
         Arrays.setAll(oldestMs, lane -> Math.min(oldestMs[lane], other.oldestMs[lane]));
+        signs |= other.signs;
         return this;
     }
 
@@ -107,19 +119,43 @@ public final class CallCounts implements Encodable {
     }
 
     long oldestMs(Priority lane) {
-        return oldestMs[lane.ordinal()];
+        return oldestMs[lane.service().ordinal()];
     }
 
     @Override
     public void write(Encoder out) {
-        Arrays.stream(cells).forEach(out::number);
+        writeCells(out);
+        writeSigns(out);
+    }
+
+    void writeCells(Encoder out) {
+        sharedCells().forEach(cell -> out.number(cells[cell]));
         Arrays.stream(oldestMs).forEach(out::number);
     }
 
+    /** They end a message, where release 0.6 doesn't look. */
+    void writeSigns(Encoder out) {
+        out.number(signs);
+    }
+
     static CallCounts read(Decoder in) {
+        CallCounts counts = readCells(in);
+        counts.readSigns(in);
+        return counts;
+    }
+
+    static CallCounts readCells(Decoder in) {
         CallCounts counts = new CallCounts();
-        Arrays.setAll(counts.cells, _ -> in.number());
+        sharedCells().forEach(cell -> counts.cells[cell] = in.number());
         Arrays.setAll(counts.oldestMs, _ -> in.number());
         return counts;
+    }
+
+    void readSigns(Decoder in) {
+        signs = in.remaining() > 0 ? in.count() : 0;
+    }
+
+    private static IntStream sharedCells() {
+        return IntStream.range(0, CELLS).filter(cell -> cell % LANES < Priority.SERVICES.size());
     }
 }

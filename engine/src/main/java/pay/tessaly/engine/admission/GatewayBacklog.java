@@ -1,86 +1,70 @@
 package pay.tessaly.engine.admission;
 
-import static pay.tessaly.engine.admission.CallCounts.State.ACTIVE;
-import static pay.tessaly.engine.admission.CallCounts.State.OVERDUE;
-import static pay.tessaly.engine.admission.CallCounts.State.WAITING;
-
 import java.util.List;
 import pay.tessaly.engine.admission.CallCounts.Count;
+import pay.tessaly.engine.admission.CallCounts.State;
 
-/** The gateway calls that one node owes, and the pace at which the gateway has shown that it can settle them. */
+/** The gateway calls that one node owes, and the window rule: a lane may owe what the gateway has shown that it can soon serve. */
 final class GatewayBacklog {
-    /** What a gateway that has shown nothing yet is counted on for. Three nodes then count on about 100 calls a second. */
-    static final double MIN_PACE_PER_S = 30;
+    /** What one node counts on where a rate is known, or nobody is waiting. Three nodes then count on about 100 calls a second. */
+    private static final double TRUSTED_PER_S = 30;
+
+    /** So many calls of a lane may be in line in the whole cluster before it has shown a pace. They end in time even at one in two seconds. */
+    private static final double FIRST_CALLS = 21;
+
+    /** A lane that stands still gets as many more in this time, until it has the backlog of an outage. */
+    private static final double MORE_EVERY_MS = 500;
+
+    /** A node's part of those is that of a cluster of this size at least. */
+    private static final int FEWEST_NODES = 3;
+
+    /** An adapter's queue is part of the answers' time, so a window that followed all of that would lengthen the queue for ever. It follows so many horizons. */
+    private static final double MOST_LATENCY = 5;
 
     /** While calls go unanswered, the backlog is kept to what the gateway can do in this time once it is back. */
-    private static final double MAX_OUTAGE_BACKLOG_S = 12;
+    private static final double OUTAGE_HORIZON_S = 12;
 
     /** A few calls that are stuck are no outage. */
     private static final int STRAY_OVERDUE_CALLS = 16;
 
-    /** A limit refuses a call within this time. */
-    private static final long YOUNG_MS = 2000;
-
-    /** Of a service that takes one call a second, each of a few nodes has had a turn in this time. */
-    private static final long TURN_MS = 15_000;
-
     private static final int AVERAGE_OVER_CALLS = 50;
 
-    private final CallCounts totals = new CallCounts();
-
-    /** Calls of work that is counted on, and that nobody follows to its commit. Some never open, so the count fades. */
-    private final List<DecayingRate> reserved = rateOfEach(1000);
-
-    /** Those of the commands in a {@link HeldRoom}. */
-    private final long[] held = new long[Priority.ALL.size()];
-
-    private final List<RecentCount> young = countOfEach(YOUNG_MS);
-    private final List<RecentCount> taken = countOfEach(TURN_MS);
-    private final List<DecayingRate> settled = rateOfEach(1000);
-    private final List<DecayingRate> sent = rateOfEach(1000);
-    private final DecayingRate peakSettled = new DecayingRate(100_000);
-    private final DecayingRate peakCaptured = new DecayingRate(100_000);
+    private final List<Lane> lanes = Priority.ALL.stream().map(Lane::new).toList();
+    private final DecayingRate peakServed = new DecayingRate(100_000);
     private double latencyS;
     private double callsPerCheckout = 5;
     private int checkoutsSeen;
     private long open;
     private long overdue;
 
-    private static List<DecayingRate> rateOfEach(long windowMs) {
-        return Priority.ALL.stream().map(_ -> new DecayingRate(windowMs)).toList();
-    }
-
-    private static List<RecentCount> countOfEach(long windowMs) {
-        return Priority.ALL.stream().map(_ -> new RecentCount(windowMs)).toList();
+    Lane of(Priority lane) {
+        return lanes.get(lane.ordinal());
     }
 
     void pass(long elapsedMs) {
-        List.of(young, taken).forEach(counts -> counts.forEach(each -> each.pass(elapsedMs)));
-        List.of(reserved, settled, sent).forEach(rates -> rates.forEach(each -> each.pass(elapsedMs)));
+        lanes.forEach(lane -> lane.pass(elapsedMs));
         // Refusals lower the pace, so they must not lower the estimate that causes them.
-        peakSettled.pass(hasOverdueCalls() ? 0 : elapsedMs);
-        peakCaptured.pass(hasOverdueCalls() ? 0 : elapsedMs);
+        peakServed.pass(hasOverdueCalls() ? 0 : elapsedMs);
     }
 
     void add(CallCounts counts) {
-        totals.add(counts);
-        double settledPerS = 0;
         for (Priority each : Priority.ALL) {
-            reserved.get(each.ordinal()).add((double) -counts.get(Count.OPENED, each));
-            young.get(each.ordinal()).add(counts.get(Count.OPENED, each));
-            taken.get(each.ordinal()).add(counts.get(Count.SETTLED, each));
-            settled.get(each.ordinal()).add((double) counts.get(Count.SETTLED, each));
-            sent.get(each.ordinal()).add((double) counts.get(Count.SENT, each));
-            settledPerS += settled.get(each.ordinal()).perS();
-            open += counts.get(ACTIVE, each) + counts.get(OVERDUE, each) + counts.get(WAITING, each);
-            overdue += counts.get(OVERDUE, each);
+            of(each).add(counts);
+            open += counts.get(State.ACTIVE, each) + counts.get(State.OVERDUE, each) + counts.get(State.WAITING, each);
+            overdue += counts.get(State.OVERDUE, each);
+        }
+        double servedPerS = 0;
+        for (Priority each : Priority.SERVICES) {
+            servedPerS += of(each).served.perS();
             long answered = counts.get(Count.ANSWERED, each);
             latencyS += (counts.get(Count.ANSWER_MS, each) / 1000.0 - latencyS * answered)
                     / Math.max(AVERAGE_OVER_CALLS, answered);
         }
-        peakSettled.set(Math.max(peakSettled.perS(), settledPerS));
-        peakCaptured.set(Math.max(
-                peakCaptured.perS(), settled.get(Priority.CAPTURE.ordinal()).perS()));
+        peakServed.set(Math.max(peakServed.perS(), servedPerS));
+    }
+
+    void hear(CallCounts total, long wallMs) {
+        lanes.forEach(lane -> lane.hear(total, wallMs));
     }
 
     void reserve(Priority lane, double calls) {
@@ -88,38 +72,20 @@ final class GatewayBacklog {
             checkoutsSeen = Math.min(AVERAGE_OVER_CALLS, checkoutsSeen + 1);
             callsPerCheckout += (calls - callsPerCheckout) / checkoutsSeen;
         }
-        reserved.get(lane.ordinal()).add(lane == Priority.AUTHORIZATION ? 1 : calls);
+        of(lane).reserved.add(lane == Priority.AUTHORIZATION ? 1 : calls);
     }
 
-    /** A negative number releases. */
-    void hold(Priority lane, int calls) {
-        held[lane.ordinal()] += calls;
+    /** How many calls one of this lane stands for. An authorization brings its captures. */
+    double callsOfOne(Priority lane) {
+        return lane == Priority.AUTHORIZATION ? callsPerCheckout : 1;
     }
 
-    /** How many calls are to come from those of this lane that are reserved or held, and from {@code more} of them. */
-    double calls(Priority lane, long more) {
-        return (reserved.get(lane.ordinal()).count() + held[lane.ordinal()] + more)
-                * (lane == Priority.AUTHORIZATION ? callsPerCheckout : 1);
-    }
-
-    double owed(Priority lane) {
-        return calls(lane, totals.get(ACTIVE, lane) + totals.get(OVERDUE, lane));
-    }
-
-    double sentPerS(Priority lane) {
-        return sent.get(lane.ordinal()).perS();
-    }
-
-    double settledPerS(Priority lane) {
-        return settled.get(lane.ordinal()).perS();
+    double inLine(Priority lane) {
+        return callsOfOne(lane) * of(lane).inLine();
     }
 
     double peakPerS() {
-        return peakSettled.perS();
-    }
-
-    double latencyS() {
-        return latencyS;
+        return peakServed.perS();
     }
 
     long open() {
@@ -130,51 +96,42 @@ final class GatewayBacklog {
         return overdue > STRAY_OVERDUE_CALLS;
     }
 
-    /** A gateway that answers no payouts may still take checkouts and refunds, and so on. A checkout needs both its steps. */
-    private boolean isOut(Priority lane) {
-        long calls = lane.isTransfer()
-                ? totals.get(OVERDUE, lane)
-                : totals.get(OVERDUE, Priority.AUTHORIZATION) + totals.get(OVERDUE, Priority.CAPTURE);
-        return calls > STRAY_OVERDUE_CALLS;
+    /**
+     * How many more calls the lane's line has room for.
+     *
+     * @param mayTrust whether it may count on a pace that it hasn't shown
+     * @param inCluster how many all nodes have in line, or 0 if there is no owner to say
+     */
+    double roomInLine(Priority priority, double horizonS, boolean mayTrust, int nodes, double inCluster) {
+        Lane lane = of(priority);
+        boolean isTrusted = mayTrust && !lane.hasLongLine();
+        double withinS = Math.min(latencyS, MOST_LATENCY * horizonS) + horizonS;
+        double window = Math.max(Lane.paceOf(lane.served) * withinS, isTrusted ? TRUSTED_PER_S * horizonS : 0);
+        double first = FIRST_CALLS * ((lane.isFallingBehind() ? 1.0 / 3 : 1) + lane.stillForMs() / MORE_EVERY_MS);
+        double ofCluster = isTrusted ? 0 : Math.max(first, Lane.paceOf(lane.servedInCluster) * withinS);
+        double part = Math.min(ofCluster / Math.max(FEWEST_NODES, nodes) - inLine(priority), ofCluster - inCluster);
+        return Math.max(window - inLine(priority), part);
     }
 
     /** How many more calls could end in time once an outage is over. A checkout's two steps take the gateway's latency twice. */
-    double roomInOutage(Priority lane) {
-        if (!isOut(lane)) {
+    double roomInOutage(Priority priority) {
+        if (!isOut(priority)) {
             return Double.POSITIVE_INFINITY;
         }
-        double room = Math.max(MIN_PACE_PER_S, peakSettled.perS()) * (MAX_OUTAGE_BACKLOG_S + 2 * latencyS);
-        for (Priority each : Priority.OPERATIONS) {
+        double room = Math.max(TRUSTED_PER_S, peakServed.perS()) * (OUTAGE_HORIZON_S + 2 * latencyS);
+        for (Priority each : Priority.ALL) {
             // In an outage of everything, all that is overdue comes back at once.
-            room -= each == lane || isOut(Priority.AUTHORIZATION) ? owed(each) : calls(each, totals.get(ACTIVE, each));
+            boolean comesBack = each.service() == priority.service() || isOut(Priority.AUTHORIZATION);
+            room -= callsOfOne(each) * (of(each).coming() + of(each).active + (comesBack ? of(each).overdue : 0));
         }
         return room;
     }
 
-    /** The lane's active calls that are too old to be waiting for a limit to show. */
-    long oldCalls(Priority lane) {
-        return Math.max(0, totals.get(ACTIVE, lane) - young.get(lane.ordinal()).count());
-    }
-
-    void noteTaken(Priority lane) {
-        taken.get(lane.ordinal()).add(1);
-    }
-
-    boolean takesNothing(Priority lane) {
-        return taken.get(lane.ordinal()).count() == 0;
-    }
-
-    /**
-     * How many more would wait no longer than this, if the lane took no more than it does now. This is a slow start.
-     *
-     * @param firstCalls the most that may be open on trust, at a gateway that has shown nothing
-     */
-    double roomAtPace(Priority lane, double waitS, double firstCalls) {
-        double withinS = latencyS + waitS;
-        // In an outage no capture can show a pace, so that of any calls stands in.
-        DecayingRate peak = isOut(lane) && takesNothing(lane) ? peakSettled : peakCaptured;
-        double trusted = Math.max(firstCalls, lane == Priority.CAPTURE ? peak.perS() * withinS : 0);
-        double shown = settledPerS(lane) * withinS;
-        return Math.max(Math.min(trusted, MIN_PACE_PER_S * withinS), shown) - calls(lane, totals.get(ACTIVE, lane));
+    /** A gateway that answers no payouts may still take checkouts and refunds, and so on. A checkout needs both its steps. */
+    boolean isOut(Priority lane) {
+        long calls = lane.isTransfer()
+                ? of(lane).overdue
+                : of(Priority.AUTHORIZATION).overdue + of(Priority.CAPTURE).overdue;
+        return calls > STRAY_OVERDUE_CALLS;
     }
 }

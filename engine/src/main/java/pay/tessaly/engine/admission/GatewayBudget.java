@@ -1,6 +1,5 @@
 package pay.tessaly.engine.admission;
 
-import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -9,8 +8,11 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.engine.admission.CallCounts.Count;
 
 /**
- * One node's share of one gateway's budget, which all its reactors spend. It sends calls at the rates of its {@link Lease}, and admits
- * work whose calls can end in time. While the gateway is well and has no limit, a checkout and its calls only read a flag here.
+ * One node's share of one gateway's budget, which all its reactors spend. It sends calls at the rates of its {@link Lease}, from fair lanes,
+ * and admits work by two rules. The queue rule refuses work that would wait too long for the gateway's rate. The window rule refuses work
+ * whose lane owes more than the gateway has shown that it can soon serve.
+ *
+ * <p>While the gateway is well and has no limit, a checkout and its calls only read a flag here.
  */
 public final class GatewayBudget {
     /** Everything that is accepted must be final within this time. */
@@ -25,17 +27,14 @@ public final class GatewayBudget {
     /** Payouts, which a bank may keep for days, stop at half of that, and all but checkouts at three quarters. */
     private static final double OPEN_SHARE = 5.0 / 6;
 
-    /** So many of one lane may be open in the whole cluster before it has shown a pace. They end in time even at one a second. */
-    private static final double FIRST_CALLS = 33;
-
-    /** What a lane may have open, however few it takes. */
-    private static final int MIN_OPEN_CALLS = 4;
-
-    /** How much of a rate may be saved up. Checkouts save a second of their share, since a refused shopper doesn't ask again. */
+    /** How much of a rate may be saved up. */
     private static final double BURST_S = 0.05;
 
-    /** The most that runs have open of what a limit on payouts allows. The rest is for single payouts. */
-    private static final double RUN_SHARE = 0.75;
+    /** New shoppers get this part of the rate however many are waiting, since those may all have walked away. */
+    private static final double SHOPPERS_SHARE = 0.05;
+
+    /** Under a limit, background work spends about this long in the queue, where it holds a place and shows no pace. */
+    private static final double QUEUED_S = 1;
 
     /** The most of a declared rate that goes to requests which belong to no payment. Of a tiny one they get half while no payment waits, since proofs need one a second. */
     private static final double ASIDE_SHARE = 0.2;
@@ -49,15 +48,13 @@ public final class GatewayBudget {
     private final Runnable findOwner;
     private final AtomicLong openOnNode;
     private final GatewayBacklog backlog = new GatewayBacklog();
-    private final CallQueue queue = new CallQueue();
+    private final CallQueue queue = new CallQueue(backlog::callsOfOne);
     private final Crowd crowd = new Crowd();
     private final TokenBucket tokens = new TokenBucket(BURST_S);
     private final List<TokenBucket> laneTokens =
-            Priority.ALL.stream().map(_ -> new TokenBucket(BURST_S)).toList();
-    private final List<TokenBucket> shareTokens = Arrays.stream(Work.values())
-            .map(work -> new TokenBucket(work == Work.CHECKOUT ? 1 : BURST_S))
-            .toList();
-    private final RunLane runs = new RunLane();
+            Priority.SERVICES.stream().map(_ -> new TokenBucket(BURST_S)).toList();
+    private final TokenBucket shopperTokens = new TokenBucket(BURST_S);
+    private final RunStart runs = new RunStart();
     private final CrowdTrial trial = new CrowdTrial();
 
     private Lease lease;
@@ -127,8 +124,7 @@ public final class GatewayBudget {
     private synchronized void drain(Loop timer) {
         advance(timer.nowMs());
         while (tokens.hasToken()) {
-            CallQueue.Entry next =
-                    queue.next(lane -> laneTokens.get(lane.ordinal()).hasToken());
+            CallQueue.Entry next = queue.next(lane -> tokensOf(lane).hasToken());
             if (next == null) {
                 break;
             }
@@ -144,17 +140,19 @@ public final class GatewayBudget {
         }
     }
 
+    private TokenBucket tokensOf(Priority lane) {
+        return laneTokens.get(lane.service().ordinal());
+    }
+
     /** A negative number gives turns back. */
     public synchronized void spend(Priority lane, long requests) {
         tokens.take((double) requests);
-        laneTokens.get(lane.ordinal()).take((double) requests);
+        tokensOf(lane).take((double) requests);
     }
 
     /** For requests that go out of turn, or not at all. */
     public synchronized double sparePollsPerS() {
-        return tokens.hasToken() && laneTokens.get(Priority.POLL.ordinal()).hasToken()
-                ? lease.shareOf(Priority.POLL, counted)
-                : 0;
+        return tokens.hasToken() && tokensOf(Priority.POLL).hasToken() ? lease.shareOf(Priority.POLL, counted) : 0;
     }
 
     /** Takes a turn that no call is waiting for, if there is one. */
@@ -170,23 +168,32 @@ public final class GatewayBudget {
         advance(nowMs);
         long openBefore = backlog.open();
         backlog.add(counts);
-        runs.add(counts);
         openOnNode.addAndGet(backlog.open() - openBefore);
         unreported.add(counts);
-        Priority.ALL.forEach(lane -> spend(lane, counts.get(Count.OUT_OF_TURN, lane)));
+        Priority.SERVICES.forEach(lane -> spend(lane, counts.get(Count.OUT_OF_TURN, lane)));
         publish();
         if (isOwnerless(nowMs)
-                && (counts.sum(Count.REFUSED, Priority.ALL) > 0
+                && (counts.sum(Count.REFUSED, Priority.SERVICES) > 0
                         || lease.limitsAny()
                         || declared.get().limitsAny())) {
             findOwner.run();
         }
     }
 
-    /** The gateway has a call of this lane in hand, so that the lane is slow and not out. */
-    public synchronized void heardStillRunning(Priority lane, long nowMs) {
+    /** Whether a call of this age that the gateway hasn't dealt with may still be waiting for its turn there. */
+    public synchronized boolean keepsPlace(Priority lane, long ageMs, long nowMs) {
         advance(nowMs);
-        backlog.noteTaken(lane);
+        return ageMs < FINAL_WITHIN_MS && !backlog.of(lane).hasLeftBehind(ageMs);
+    }
+
+    /** For a refused call that was opened at this time of day. Under a known rate the queue keeps the order. */
+    public synchronized Turn turnOf(Priority lane, long sinceMs) {
+        return isRateKnown(lane) ? Turn.ANY_TIME : backlog.of(lane).turnOf(sinceMs);
+    }
+
+    /** Whether many calls of this lane have lost their places. */
+    public synchronized boolean isOut(Priority lane) {
+        return backlog.isOut(lane);
     }
 
     synchronized boolean isOwnerless(long nowMs) {
@@ -205,13 +212,16 @@ public final class GatewayBudget {
         reported = isOwnerless(loop.nowMs()) ? new CallCounts() : unreported;
         heardMs = loop.nowMs();
         unreported = new CallCounts();
-        for (Count count : Count.values()) {
-            Priority.ALL.forEach(lane -> reported.add(count, lane, Math.round(reading(count, lane))));
+        for (Priority lane : Priority.SERVICES) {
+            for (Count count : Count.values()) {
+                reported.add(count, lane, Math.round(reading(count, lane)));
+            }
+            if (backlog.of(lane).movesHere()) {
+                reported.add(CallCounts.Sign.MOVING, lane);
+            }
         }
         adopt(next);
-        Priority.OPERATIONS.stream()
-                .filter(lane -> next.total().get(Count.SETTLED, lane) > 0)
-                .forEach(backlog::noteTaken);
+        backlog.hear(next.total(), loop.wallMs());
         tokens.take(lease.isScarce() && tokens.hasToken() ? place : 0);
         return reported;
     }
@@ -219,10 +229,12 @@ public final class GatewayBudget {
     /** A node wants the rate that it has been sending at, and enough more to empty its queue in half a second. */
     private double reading(Count count, Priority lane) {
         return switch (count) {
-            case OPEN -> backlog.owed(lane);
-            case QUEUED -> backlog.calls(lane, queue.size(lane)) + (lane == Priority.PAYOUT ? runs.reserved() : 0);
+            case OPEN -> backlog.inLine(lane);
+            case QUEUED -> backlog.callsOfOne(lane) * (backlog.of(lane).coming() + queue.size(lane));
             case WANTED_PER_MINUTE ->
-                60 * (Math.max(0, backlog.sentPerS(lane) - (lease.isScarce() ? 1 : 0)) + 2 * queue.size(lane));
+                60
+                        * (Math.max(0, backlog.of(lane).sent.perS() - (lease.isScarce() ? 1 : 0))
+                                + 2 * (queue.size(lane) + (lane == Priority.PAYOUT ? queue.size(Priority.RUN) : 0)));
             case BUSY_NODES -> Math.min(1, reading(Count.WANTED_PER_MINUTE, lane) / 60);
             case SHOPPERS -> crowd.shoppers.doubleValue();
             case SHOPPERS_CALLS -> crowd.calls.doubleValue();
@@ -233,25 +245,18 @@ public final class GatewayBudget {
     private void adopt(Lease next) {
         lease = next;
         tokens.setRate(lease.shareOf(counted));
+        Priority.SERVICES.forEach(lane -> tokensOf(lane).setRate(lease.shareOf(lane, counted)));
+        shopperTokens.setRate(SHOPPERS_SHARE * crowdPerS() / peers(Priority.AUTHORIZATION));
         int lanes = 0;
         for (Priority lane : Priority.ALL) {
-            laneTokens.get(lane.ordinal()).setRate(lease.shareOf(lane, counted));
             lanes |= lease.whole().isOn() || lease.of(lane).isOn() ? 1 << lane.ordinal() : 0;
-        }
-        for (Work work : Work.values()) {
-            shareTokens
-                    .get(work.ordinal())
-                    .setRate(work.share == 0 ? 0 : work.share * capacityPerS(work) / peers(work.lane));
         }
         queuedLanes = lanes;
         publish();
     }
 
     private void publish() {
-        strained = Double.isFinite(capacityPerS(Work.SHOPPER))
-                || isSlow(Priority.AUTHORIZATION)
-                || backlog.hasOverdueCalls()
-                || backlog.open() >= mostOpenCalls();
+        strained = Double.isFinite(crowdPerS()) || backlog.hasOverdueCalls() || backlog.open() >= mostOpenCalls();
     }
 
     private double mostOpenCalls() {
@@ -267,7 +272,7 @@ public final class GatewayBudget {
             tokens.refill(elapsedMs);
             trial.pass(elapsedMs);
             laneTokens.forEach(each -> each.refill(elapsedMs));
-            shareTokens.forEach(each -> each.refill(elapsedMs));
+            shopperTokens.refill(elapsedMs);
             if (nowMs - RateController.LIFT_MS > heardMs && !lease.equals(declared.get())) {
                 adopt(declared.get());
             }
@@ -281,32 +286,31 @@ public final class GatewayBudget {
      * @param timeoutMs after which it would be undone
      */
     public @Nullable Shortage admit(Work work, int calls, long timeoutMs, long nowMs) {
-        if (work.lane == Priority.AUTHORIZATION && !strained) {
+        if (!strained && (work == Work.CHECKOUT || work == Work.SHOPPER)) {
             return null;
         }
         synchronized (this) {
             advance(nowMs);
             double allowedS = DEADLINE_SHARE * Math.min(timeoutMs, FINAL_WITHIN_MS) / 1000;
             if (work == Work.SHOPPER) {
-                double room = capacityPerS(work) * Math.min(work.patienceS, 2 * allowedS)
-                        - inCluster(Count.SHOPPERS_CALLS, work.lane);
-                return room > 0 || takeShare(work, calls) ? null : Shortage.CROWD;
+                return admitsShopper(calls, allowedS) ? null : Shortage.CROWD;
             }
             Room room = room(work, allowedS);
             if (room.calls <= 0) {
                 // Only an owner can tell it that the lane is serving the other nodes first, and isn't out.
-                if (room.why == Shortage.PACE_NOT_SHOWN && backlog.takesNothing(work.lane) && isOwnerless(nowMs)) {
+                if (room.why == Shortage.PACE_NOT_SHOWN
+                        && Lane.paceOf(backlog.of(work.lane).served) == 0
+                        && isOwnerless(nowMs)) {
                     findOwner.run();
                 }
                 return room.why;
             }
             // Its own calls may take as long again, or a large order would never fit.
-            boolean isTooLarge = work != Work.CHECKOUT && calls > 2 * allowedS * capacityPerS();
-            if (isTooLarge || (!takeShare(work, calls) && roomByRank(work) <= 0)) {
+            if (work.holdsRoom() && calls > 2 * allowedS * capacityPerS()) {
                 return Shortage.RATE_LIMIT;
             }
             if (work.holdsRoom()) {
-                backlog.hold(work.lane, calls);
+                backlog.of(work.lane).held += calls;
             } else {
                 backlog.reserve(work.lane, calls);
             }
@@ -315,27 +319,13 @@ public final class GatewayBudget {
     }
 
     synchronized void release(Work work, int calls) {
-        backlog.hold(work.lane, -calls);
+        backlog.of(work.lane).held -= calls;
     }
 
     /** For admitted work whose command may never come. Its room fades, and needs no release. */
     synchronized void letFade(Work work, int calls) {
         release(work, calls);
         backlog.reserve(work.lane, calls);
-    }
-
-    /** Whether it has room for an accepted checkout that could wait at another gateway. Many come at once, so they start slowly. If so, it counts on it. */
-    public synchronized boolean takesOver(int calls, long nowMs) {
-        advance(nowMs);
-        double allowedS = DEADLINE_SHARE * FINAL_WITHIN_MS / 1000;
-        boolean hasRoom = Math.min(
-                        room(Work.CHECKOUT, allowedS).calls,
-                        backlog.roomAtPace(Priority.AUTHORIZATION, allowedS / 2, firstCalls(Work.CHECKOUT)))
-                > 0;
-        if (hasRoom) {
-            backlog.reserve(Priority.AUTHORIZATION, calls);
-        }
-        return hasRoom;
     }
 
     /**
@@ -354,26 +344,24 @@ public final class GatewayBudget {
     }
 
     private synchronized double sentPerS(Priority lane) {
-        return backlog.sentPerS(lane);
+        return backlog.of(lane).sent.perS();
     }
 
+    /** A run's payouts may all go elsewhere, so guesses about them don't add up. They would stall it whenever it changes gateways. */
     private synchronized void countOn(Work work, int calls, double allPerS, boolean isGuess) {
         double here = allPerS < 1 ? calls : calls * Lease.part(sentPerS(work.lane), allPerS);
+        backlog.reserve(
+                work.lane,
+                isGuess ? Math.max(0, here - backlog.of(work.lane).reserved.count()) : here);
         if (work == Work.RUN) {
-            runs.countOn(calls, here, isGuess);
-        } else {
-            backlog.reserve(work.lane, here);
+            runs.take(calls, isGuess);
         }
     }
 
     private synchronized int spare(Work work, int wanted, long nowMs) {
         advance(nowMs);
-        double room = Math.min(
-                room(work, DEADLINE_SHARE * FINAL_WITHIN_MS / 1000).calls, roomAtPace(work, 2 * work.patienceS));
-        int granted = (int) Math.clamp(Math.ceil(Math.min(room, roomByRank(work))), 0, wanted);
-        int ofShare =
-                (int) Math.clamp(Math.ceil(Math.min(room, work.share * capacityPerS() / peers(work.lane))), 0, wanted);
-        return granted == 0 && takeShare(work, ofShare) ? ofShare : granted;
+        double room = room(work, DEADLINE_SHARE * FINAL_WITHIN_MS / 1000).calls;
+        return (int) Math.clamp(Math.ceil(work == Work.RUN ? Math.min(room, runs.available()) : room), 0, wanted);
     }
 
     private record Room(double calls, Shortage why) {
@@ -382,73 +370,61 @@ public final class GatewayBudget {
         }
     }
 
-    /** How many more calls would leave within this time, by each pace that is known of the gateway. */
+    /** How many more calls of this work could leave within this time. */
     private Room room(Work work, double allowedS) {
         Priority lane = work.lane;
-        int quarters = lane == Priority.AUTHORIZATION ? 4 : lane == Priority.PAYOUT ? 2 : 3;
-        // A pace that was only seen counts for half: other nodes may be counting on it too, and it may fall.
-        double ofLane = Math.max(MIN_OPEN_CALLS, lease.of(lane).capacityPerS() * (backlog.latencyS() + allowedS / 2));
-        double inLane = ofLane - inCluster(Count.OPEN, lane);
-        if (work == Work.RUN) {
-            inLane = Math.min(inLane, RUN_SHARE * ofLane) / peers(lane) - runs.open();
-        }
+        int quarters = lane == Priority.AUTHORIZATION ? 4 : lane.service() == Priority.PAYOUT ? 2 : 3;
+        double horizonS = Math.min(work.horizonS, allowedS / 2);
         return new Room(mostOpenCalls() / 4 * quarters - backlog.open(), Shortage.OPEN_CALLS)
-                .atMost(capacityPerS() * allowedS - queuedFrom(Priority.CAPTURE, lane), Shortage.RATE_LIMIT)
-                .atMost(isSlow(lane) ? inLane : Double.POSITIVE_INFINITY, Shortage.RATE_LIMIT)
+                .atMost(roomInQueue(lane, Math.min(work.patienceS, allowedS)), Shortage.RATE_LIMIT)
+                .atMost(roomForCaptures(lane, allowedS), Shortage.RATE_LIMIT)
+                .atMost(lease.of(lane).capacityPerS() * horizonS - inCluster(Count.QUEUED, lane), Shortage.RATE_LIMIT)
                 .atMost(backlog.roomInOutage(lane), Shortage.OUTAGE)
-                .atMost(roomAtPace(work, allowedS / 2), Shortage.PACE_NOT_SHOWN);
+                .atMost(roomInWindow(work, horizonS), Shortage.PACE_NOT_SHOWN);
     }
 
-    /** An authorization needs no slow start, since it can be left unsent. */
-    private double roomAtPace(Work work, double waitS) {
-        double yieldsS = lease.whole().isOn() ? work.lane.yieldsMs / 1000.0 : 0;
-        if (work == Work.RUN) {
-            return runs.room(backlog, waitS + yieldsS);
-        }
-        return work.lane == Priority.AUTHORIZATION
-                ? Double.POSITIVE_INFINITY
-                : backlog.roomAtPace(work.lane, waitS + yieldsS, firstCalls(work));
-    }
-
-    /**
-     * Background work asks for little at a time anyway. A limit that a transfer's lane has just learned may still be far too high, so it
-     * answers only for the old calls. So does the rule for outages while the lane takes nothing.
-     */
-    private double firstCalls(Work work) {
-        Priority lane = work.lane;
-        if (!work.holdsRoom()
-                || declared.get().of(lane).isOn()
-                || (lane.isOfSale() && lease.whole().isOn())) {
+    /** The queue rule. The nodes' queues act as one, since their shares follow their demand. */
+    private double roomInQueue(Priority lane, double patienceS) {
+        if (Double.isInfinite(capacityPerS())) {
             return Double.POSITIVE_INFINITY;
         }
-        return FIRST_CALLS / lease.nodes() + (isSlow(lane) || backlog.takesNothing(lane) ? backlog.oldCalls(lane) : 0);
-    }
-
-    /** Captures that were taken before the limit was known delay checkouts, but don't keep them out. */
-    private double roomByRank(Work work) {
-        Priority first = work == Work.CHECKOUT ? Priority.SHOPPER_READ : Priority.CAPTURE;
-        return capacityPerS() * work.patienceS
-                - queuedFrom(first, work == Work.CAPTURE ? Priority.AUTHORIZATION : work.lane);
-    }
-
-    /** Each node saves up a token, so no more of them may use one than the gateway takes calls in a second. */
-    private boolean takeShare(Work work, int calls) {
-        boolean hasToken = work.share > 0
-                && place * lease.nodes() < capacityPerS()
-                && shareTokens.get(work.ordinal()).hasToken();
-        shareTokens.get(work.ordinal()).take(hasToken ? calls : 0);
-        return hasToken;
-    }
-
-    /** The cluster's calls that come before one of this lane. Those that wait for another lane's own limit don't. */
-    private double queuedFrom(Priority first, Priority lane) {
-        double calls = place * Math.max(0, lease.total().get(Count.BUSY_NODES, lane) - 1);
-        for (Priority ahead : Priority.OPERATIONS.subList(
-                first.ordinal(), lane.isTransfer() ? Priority.OPERATIONS.size() : lane.ordinal() + 1)) {
-            calls += Math.min(
-                    inCluster(Count.QUEUED, ahead), ahead == lane ? Double.POSITIVE_INFINITY : lease.perS(ahead));
+        double[] wanted = new double[Priority.ALL.size()];
+        for (Priority each : Priority.SERVICES) {
+            wanted[each.ordinal()] = Math.min(inCluster(Count.QUEUED, each), lease.perS(each) * patienceS);
         }
-        return calls;
+        if (lane == Priority.AUTHORIZATION) {
+            // Its calls are counted with their captures.
+            wanted[Priority.CAPTURE.ordinal()] = 0;
+        }
+        double peersAhead = place * Math.max(0, lease.total().get(Count.BUSY_NODES, lane.service()) - 1);
+        // When an owner dies, its last total would keep all work out while the queues that it tells of drain.
+        double drained = updatedMs - Lane.HEARD_MS > heardMs ? lease.total().get(Count.QUEUED, lane) / 4.0 : 0;
+        double ahead = inCluster(Count.QUEUED, lane) + peersAhead - drained;
+        return CallQueue.fairPart(lane, capacityPerS() * patienceS, wanted) - ahead;
+    }
+
+    /** Captures that were taken before the limit was known delay a checkout's own, and keep it out only if those would be late. */
+    private double roomForCaptures(Priority lane, double allowedS) {
+        return lane == Priority.AUTHORIZATION ? roomInQueue(Priority.CAPTURE, allowedS) : Double.POSITIVE_INFINITY;
+    }
+
+    /** The window rule. Background work asks for little at a time, so it is trusted as work under a known rate is. */
+    private double roomInWindow(Work work, double horizonS) {
+        if (Double.isInfinite(work.horizonS)) {
+            return Double.POSITIVE_INFINITY;
+        }
+        return backlog.roomInLine(
+                work.lane,
+                horizonS + (!work.holdsRoom() && lease.whole().isOn() ? QUEUED_S : 0),
+                !work.holdsRoom() || isRateKnown(work.lane),
+                lease.nodes(),
+                isOwnerless(updatedMs) ? 0 : (double) lease.total().get(Count.OPEN, work.lane));
+    }
+
+    /** A limit that a transfer's lane has learned may still be far too high, and so may one at the controller's floor. */
+    private boolean isRateKnown(Priority lane) {
+        Lease stated = declared.get();
+        return stated.of(lane).isOn() || (lane.isOfSale() && (stated.whole().isOn() || lease.hasFoundRate()));
     }
 
     /** The owner's total, taking the other nodes to have done since what this one has. */
@@ -460,37 +436,34 @@ public final class GatewayBudget {
     }
 
     private long peers(Priority lane) {
-        long busy = lease.total().get(Count.BUSY_NODES, lane);
+        long busy = lease.total().get(Count.BUSY_NODES, lane.service());
         return busy > 0 ? busy : lease.nodes();
     }
 
-    /** For checkouts, a limit on the whole gateway says more. But none is learned below a floor, and captures can't be left unsent. */
-    private boolean isSlow(Priority lane) {
-        double perS = lease.of(lane).capacityPerS();
-        return Double.isFinite(perS)
-                && (lane.isTransfer()
-                        || !lease.whole().isOn()
-                        || (lane == Priority.CAPTURE && perS < RateController.MIN_PER_S));
+    /** Each node saves up a token, so no more of them may use one than the gateway takes calls in a second. */
+    private boolean admitsShopper(int calls, double allowedS) {
+        double waitS = Math.min(Work.SHOPPER.patienceS, 2 * allowedS);
+        if (inCluster(Count.SHOPPERS_CALLS, Priority.AUTHORIZATION) < crowdPerS() * waitS) {
+            return true;
+        }
+        boolean hasToken = place * lease.nodes() < capacityPerS() && shopperTokens.hasToken();
+        shopperTokens.take(hasToken ? calls : 0);
+        return hasToken;
     }
 
     /** Without a limit, a crowd is bounded by the rate at the last burst of refusals, and by that at which its trial was refused or queued. */
-    private double capacityPerS(Work work) {
-        if (work != Work.SHOPPER || lease.whole().isOn()) {
+    private double crowdPerS() {
+        if (lease.whole().isOn()) {
             return capacityPerS();
         }
         double refusedAt =
                 lease.of(Priority.POLL).perS() + lease.total().sum(Count.WANTED_PER_MINUTE, Priority.OPERATIONS) / 60.0;
-        double queuedAt = trial.mostCalls(updatedMs) * peers(work.lane) / work.patienceS;
+        double queuedAt = trial.mostCalls(updatedMs) * peers(Priority.AUTHORIZATION) / Work.SHOPPER.patienceS;
         return Math.min(lease.of(Priority.SHOPPER_READ).capacityPerS(), Math.min(refusedAt, queuedAt));
     }
 
     private double capacityPerS() {
         return lease.whole().capacityPerS();
-    }
-
-    /** When the oldest call was opened that a slow lane keeps refusing, in the whole cluster. */
-    public synchronized long oldestRefusedMs(Priority lane) {
-        return isSlow(lane) ? lease.total().oldestMs(lane) : Long.MIN_VALUE;
     }
 
     /** How many reads of the {@link CrowdTrial} to make now. The end of each must be told. */

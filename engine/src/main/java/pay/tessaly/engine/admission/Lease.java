@@ -17,6 +17,8 @@ import pay.tessaly.base.Encoder;
  * @param unconfirmed a bit for each lane, and then one for the whole, whose limit may be only that of a fault. Release 0.5 neither sends nor reads it
  */
 public record Lease(Limit whole, List<Limit> lanes, int nodes, CallCounts total, int unconfirmed) implements Encodable {
+    static final int WHOLE_BIT = 1 << Priority.SERVICES.size();
+
     /** Each lane of polls gets no more of the whole rate. */
     private static final double POLL_SHARE = 0.25;
 
@@ -60,7 +62,7 @@ public record Lease(Limit whole, List<Limit> lanes, int nodes, CallCounts total,
 
     /** What holds without an owner: the declared rates, in equal shares. A rate of 0 declares none. */
     public static Lease declared(int perS, int refundsPerS, int payoutsPerS, int nodes) {
-        List<Limit> lanes = Priority.ALL.stream()
+        List<Limit> lanes = Priority.SERVICES.stream()
                 .map(lane -> Limit.declared(
                         lane == Priority.REFUND ? refundsPerS : lane == Priority.PAYOUT ? payoutsPerS : 0))
                 .toList();
@@ -74,7 +76,12 @@ public record Lease(Limit whole, List<Limit> lanes, int nodes, CallCounts total,
     }
 
     Limit of(Priority lane) {
-        return lanes.get(lane.ordinal());
+        return lanes.get(lane.service().ordinal());
+    }
+
+    /** Whether the gateway has shown its limit. One that takes less than the controller's floor shows none. */
+    boolean hasFoundRate() {
+        return whole.isOn() && whole.capacityPerS > RateController.MIN_PER_S && (unconfirmed & WHOLE_BIT) == 0;
     }
 
     boolean limitsAny() {
@@ -83,7 +90,7 @@ public record Lease(Limit whole, List<Limit> lanes, int nodes, CallCounts total,
 
     /** Whether there is less than is wanted, and not a request a second for each node. An idle node then neither asks for a turn nor keeps one. */
     boolean isScarce() {
-        return whole.perS < nodes && whole.perS < total.sum(WANTED_PER_MINUTE, Priority.ALL) / 60.0;
+        return whole.perS < nodes && whole.perS < total.sum(WANTED_PER_MINUTE, Priority.SERVICES) / 60.0;
     }
 
     double perS(Priority lane) {
@@ -103,7 +110,7 @@ public record Lease(Limit whole, List<Limit> lanes, int nodes, CallCounts total,
     }
 
     private double granted(CallCounts to) {
-        return Priority.ALL.stream().mapToDouble(lane -> granted(lane, to)).sum();
+        return Priority.SERVICES.stream().mapToDouble(lane -> granted(lane, to)).sum();
     }
 
     /** What the lane's own rate allows of what was wanted. */
@@ -120,16 +127,18 @@ public record Lease(Limit whole, List<Limit> lanes, int nodes, CallCounts total,
     @Override
     public void write(Encoder out) {
         whole.write(out);
-        total.write(out.list(lanes, Limit::write).number(nodes));
-        out.number(unconfirmed);
+        total.writeCells(out.list(lanes, Limit::write).number(nodes));
+        total.writeSigns(out.number(unconfirmed));
     }
 
     static Lease read(Decoder in) {
-        return new Lease(
+        Lease lease = new Lease(
                 Limit.read(in),
                 in.list(Limit::read),
                 in.count(),
-                CallCounts.read(in),
+                CallCounts.readCells(in),
                 in.remaining() > 0 ? in.count() : 0);
+        lease.total.readSigns(in);
+        return lease;
     }
 }

@@ -24,6 +24,9 @@ final class RateController {
     /** By then the owners that this one doesn't hear have cut their rates too. */
     private static final int VAIN_CUTS_ALONE = 5;
 
+    /** Strays never pause. Once so many that were to be expected haven't come, the last cut has worked after all. */
+    private static final double MISSING_STRAYS = 8;
+
     /** Overload doesn't make a gateway take this many times fewer than it lately has. A fault does. */
     private static final double COLLAPSE = 2.5;
 
@@ -167,6 +170,7 @@ final class RateController {
     private void grow(Round round) {
         sinceCutMs += round.ms;
         takenSinceRefusal = round.refused > 0 ? 0 : takenSinceRefusal + round.judged;
+        vainCuts = takenSinceRefusal * lastShare > MISSING_STRAYS ? 0 : vainCuts;
         boolean isInUse = 2.0 * (round.taken + round.refused) >= perS * round.ms / 1000;
         if (sinceCutMs >= LIFT_MS || (isDown && perS > MAX_PER_S)) {
             lift();

@@ -2,9 +2,7 @@ package pay.tessaly.engine.admission;
 
 import static pay.tessaly.engine.admission.CallCounts.Count.REFUSAL_MS;
 import static pay.tessaly.engine.admission.CallCounts.Count.REFUSED;
-import static pay.tessaly.engine.admission.CallCounts.Count.REFUSED_AT_ONCE;
 import static pay.tessaly.engine.admission.CallCounts.Count.SENT;
-import static pay.tessaly.engine.admission.CallCounts.Count.SETTLED;
 
 import java.util.List;
 import pay.tessaly.engine.admission.Lease.Limit;
@@ -16,40 +14,6 @@ import pay.tessaly.engine.admission.Lease.Limit;
 final class Ratekeeper {
     /** A lane that a cut hasn't cured gets no less. It may be a slow service that allows no bursts, and would lose turns. */
     private static final double SMALL_LANE_PER_S = 50;
-
-    /** A lane is slow from when it refuses far more new calls than it settles, until it has refused few for this long. */
-    private static final long SLOW_FOR_MS = 30_000;
-
-    /** The first calls that a lane settles after a run of refusals may as well be the end of that run. */
-    private static final long SETTLES_FOR_MS = 1000;
-
-    private static final int WHOLE_BIT = 1 << Priority.ALL.size();
-
-    private static final class Lane {
-        final RateController rate;
-        final DecayingRate refusedAtOnce = new DecayingRate(2000);
-        final DecayingRate settled = new DecayingRate(2000);
-        final DecayingRate paceWhileSlow = new DecayingRate(5000);
-        long slowForMs;
-        long settlingMs;
-
-        Lane(Limit last, boolean isUnconfirmed) {
-            rate = new RateController(last.perS(), last.perS(), isUnconfirmed, SMALL_LANE_PER_S);
-        }
-
-        double capacityPerS(long nowRefusedAtOnce, long nowSettled, long elapsedMs) {
-            List.of(refusedAtOnce, settled, paceWhileSlow).forEach(each -> each.pass(elapsedMs));
-            settlingMs = settled.count() < 0.1 ? 0 : settlingMs + elapsedMs;
-            boolean isSlow = slowForMs > 0
-                    ? refusedAtOnce.count() > settled.count() / 2
-                    : settlingMs >= SETTLES_FOR_MS && refusedAtOnce.count() > 2 * settled.count() + 3;
-            slowForMs = isSlow && nowSettled > 0 ? SLOW_FOR_MS : slowForMs - elapsedMs;
-            refusedAtOnce.add((double) nowRefusedAtOnce);
-            settled.add((double) nowSettled);
-            paceWhileSlow.add(slowForMs > 0 ? (double) nowSettled : -paceWhileSlow.count());
-            return slowForMs > 0 ? paceWhileSlow.perS() : Math.max(SMALL_LANE_PER_S, rate.capacityPerS());
-        }
-    }
 
     /** A few sudden refusals are too little to slow calls for, but enough not to promise a crowd at 3-D Secure many more. */
     private static final class Bursts {
@@ -73,7 +37,7 @@ final class Ratekeeper {
 
     private final Bursts bursts = new Bursts();
     private final RateController whole;
-    private final List<Lane> lanes;
+    private final List<RateController> lanes;
 
     /** It goes on from an earlier owner's lease, except where that only had a declared rate, which may change. */
     Ratekeeper(Lease last, Lease declared) {
@@ -81,38 +45,41 @@ final class Ratekeeper {
         whole = new RateController(
                 learned.perS(),
                 learned.capacityPerS(),
-                (last.unconfirmed() & WHOLE_BIT) != 0,
+                (last.unconfirmed() & Lease.WHOLE_BIT) != 0,
                 RateController.MIN_PER_S);
-        lanes = Priority.ALL.stream()
-                .map(lane -> new Lane(
-                        last.of(lane).below(declared.of(lane)), (last.unconfirmed() >> lane.ordinal() & 1) != 0))
+        lanes = Priority.SERVICES.stream()
+                .map(lane -> {
+                    double perS = last.of(lane).below(declared.of(lane)).perS();
+                    return new RateController(
+                            perS, perS, (last.unconfirmed() >> lane.ordinal() & 1) != 0, SMALL_LANE_PER_S);
+                })
                 .toList();
     }
 
     /** @param isOfMost whether so many nodes took part that the rest can't be the cause of lasting refusals */
     Lease next(CallCounts total, int nodes, boolean isOfMost, long elapsedMs, Lease declared) {
-        long refused = total.sum(REFUSED, Priority.ALL);
-        long lagMs = total.sum(REFUSAL_MS, Priority.ALL) / Math.max(1, refused);
+        long refused = total.sum(REFUSED, Priority.SERVICES);
+        long lagMs = total.sum(REFUSAL_MS, Priority.SERVICES) / Math.max(1, refused);
         long sales = total.sum(SENT, Priority.SALES);
         long refusedSales = total.sum(REFUSED, Priority.SALES);
-        long taken = total.sum(SENT, Priority.ALL) - refused;
+        long taken = total.sum(SENT, Priority.SERVICES) - refused;
         whole.observe(new RateController.Round(elapsedMs, taken, sales, refusedSales, lagMs, isOfMost));
         Limit[] limits = new Limit[lanes.size()];
-        int unconfirmed = whole.isUnconfirmed() ? WHOLE_BIT : 0;
-        for (Priority each : Priority.ALL) {
-            Lane lane = lanes.get(each.ordinal());
+        int unconfirmed = whole.isUnconfirmed() ? Lease.WHOLE_BIT : 0;
+        for (Priority each : Priority.SERVICES) {
+            RateController lane = lanes.get(each.ordinal());
             if (!each.isOfSale()) {
                 // A full gateway refuses reads along with sales. A limit of their own would then have them skipped.
                 boolean counts = each != Priority.SHOPPER_READ || refusedSales == 0;
                 long sent = counts ? total.get(SENT, each) : 0;
                 long own = counts ? total.get(REFUSED, each) : 0;
-                lane.rate.observe(new RateController.Round(elapsedMs, sent - own, sent, own, lagMs, isOfMost));
+                lane.observe(new RateController.Round(elapsedMs, sent - own, sent, own, lagMs, isOfMost));
             }
             double capacityPerS = each == Priority.SHOPPER_READ
                     ? bursts.capacityPerS(taken, refusedSales, elapsedMs)
-                    : lane.capacityPerS(total.get(REFUSED_AT_ONCE, each), total.get(SETTLED, each), elapsedMs);
-            unconfirmed |= lane.rate.isUnconfirmed() ? 1 << each.ordinal() : 0;
-            limits[each.ordinal()] = new Limit(lane.rate.perS(), capacityPerS).atMost(declared.of(each));
+                    : Math.max(SMALL_LANE_PER_S, lane.capacityPerS());
+            unconfirmed |= lane.isUnconfirmed() ? 1 << each.ordinal() : 0;
+            limits[each.ordinal()] = new Limit(lane.perS(), capacityPerS).atMost(declared.of(each));
         }
         return new Lease(
                 new Limit(whole.perS(), whole.capacityPerS()).atMost(declared.whole()),

@@ -5,6 +5,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import pay.tessaly.engine.admission.Crowd;
+import pay.tessaly.engine.admission.GatewayBudget;
+import pay.tessaly.engine.admission.Work;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.GatewayMoves;
@@ -100,7 +102,15 @@ public final class Failovers {
     private boolean takesOver(int place, Checkout checkout, long nowMs) {
         usable.set(
                 place,
-                usable.get(place) && gateways.at(place).budget().takesOver(1 + Crowd.capturesOf(checkout), nowMs));
+                usable.get(place)
+                        && gateways.at(place)
+                                        .budget()
+                                        .admit(
+                                                Work.FAILOVER,
+                                                1 + Crowd.capturesOf(checkout),
+                                                GatewayBudget.FINAL_WITHIN_MS,
+                                                nowMs)
+                                == null);
         return usable.get(place);
     }
 

@@ -14,6 +14,7 @@ import pay.tessaly.engine.admission.CallCounts.Count;
 import pay.tessaly.engine.admission.CallCounts.State;
 import pay.tessaly.engine.admission.GatewayBudget;
 import pay.tessaly.engine.admission.Priority;
+import pay.tessaly.engine.admission.Turn;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.metrics.CallMeters;
 import pay.tessaly.engine.metrics.Meters;
@@ -42,16 +43,10 @@ public final class GatewayScheduler {
     /** A void or reversal that has been declined this often ranks with the polls. */
     private static final int PROMPT_ATTEMPTS = 8;
 
-    /** A call that is still refused at this age counts as overdue. */
-    private static final long OVERDUE_MS = 3000;
-
     /** Once their refusals are this far ahead of twice their other answers, authorizations and captures are spread out, since a limit takes a second to come. */
     private static final int FLOOD_REFUSALS = 8;
 
     private static final long FLOOD_SPREAD_MS = 4000;
-
-    /** Calls that open within this time may reach the gateway in any order. */
-    private static final long SAME_BURST_MS = 1000;
 
     private final Loop loop;
     private final Gateway gateway;
@@ -66,14 +61,8 @@ public final class GatewayScheduler {
     private final Set<InFlightCall> unknown = new HashSet<>();
     private final Set<InFlightCall> polled = new HashSet<>();
 
-    /** Those that the gateway has said are still running. */
-    private final Set<InFlightCall> outlasting = new HashSet<>();
-
-    /** By kind, when the latest first request was sent that has been answered. */
-    private final long[] servedUpToMs =
-            OperationRef.Kind.ALL.stream().mapToLong(_ -> Long.MIN_VALUE).toArray();
-
     private final CallCounts counts = new CallCounts();
+    private final CallPlaces places;
     private GatewayHealth.Sightings seen = new GatewayHealth.Sightings();
     private final LongSupplier agreedKeyTtlMs;
     private long keyTtlMs;
@@ -101,6 +90,7 @@ public final class GatewayScheduler {
         this.place = place;
         this.health = health;
         this.budget = budget;
+        places = new CallPlaces(loop, budget, counts);
         this.timeouts = timeouts;
         firstCopies = new FirstCopies(timeouts);
         this.meters = meters;
@@ -201,13 +191,12 @@ public final class GatewayScheduler {
         return gateway.profile().replayWindowMs(keyTtlMs());
     }
 
-    private static Priority serviceOf(InFlightCall inFlightCall) {
-        return Priority.of(inFlightCall.kind);
-    }
-
     void enqueue(InFlightCall inFlightCall) {
         Priority lane = priorityOf(inFlightCall);
-        if (inFlightCall.isLeftToOperator() && budget.mustQueue(lane)) {
+        Turn turn = wasRefused(inFlightCall) ? places.turnOf(inFlightCall) : Turn.ANY_TIME;
+        if (turn == Turn.LATER) {
+            loop.schedule(RetrySchedule.FIRST_PAUSE_MS, () -> enqueue(inFlightCall));
+        } else if (inFlightCall.isLeftToOperator() && budget.mustQueue(lane)) {
             // In a queue of such calls, the operator's word on one would wait for minutes.
             if (budget.takeIdleTurn(loop.nowMs())) {
                 send(inFlightCall, lane);
@@ -215,17 +204,26 @@ public final class GatewayScheduler {
                 inFlightCall.retry(0);
             }
         } else if (budget.mustQueue(lane)) {
-            // A crowd's captures can queue for half a minute, and there is no time for that twice.
-            sendInTurn(inFlightCall, lane, lane == Priority.CAPTURE && wasRefused(inFlightCall));
-        } else if (excessRefusals >= FLOOD_REFUSALS && lane.isOfSale()) {
+            sendInTurn(inFlightCall, lane, turn == Turn.NOW || goesFirst(inFlightCall, lane));
+        } else if (excessRefusals >= FLOOD_REFUSALS && lane.isOfSale() && turn != Turn.NOW) {
             loop.schedule(loop.random().nextLong(FLOOD_SPREAD_MS), () -> sendInTurn(inFlightCall, lane, false));
         } else {
             send(inFlightCall, lane);
         }
     }
 
+    /**
+     * A crowd's captures can queue for half a minute, and there is no time for that twice. And only a new transfer can show that those
+     * before it are stuck, and that the gateway isn't out.
+     */
+    private boolean goesFirst(InFlightCall inFlightCall, Priority lane) {
+        return lane == Priority.CAPTURE
+                ? wasRefused(inFlightCall)
+                : lane.isTransfer() && inFlightCall.isUntouched() && budget.isOut(lane);
+    }
+
     private static boolean wasRefused(InFlightCall inFlightCall) {
-        return inFlightCall.progress().lastResult() == Meters.CallResult.THROTTLED;
+        return inFlightCall.lastResult() == Meters.CallResult.THROTTLED;
     }
 
     /** A look-up allows a copy for only a few seconds. At the end of a long queue it would run out, again and again. */
@@ -242,9 +240,11 @@ public final class GatewayScheduler {
     }
 
     private static Priority priorityOf(InFlightCall inFlightCall) {
-        return isRepeatedUndoing(inFlightCall) && inFlightCall.ref().attempt() > PROMPT_ATTEMPTS
-                ? Priority.POLL
-                : inFlightCall.priority();
+        if (isRepeatedUndoing(inFlightCall) && inFlightCall.ref().attempt() > PROMPT_ATTEMPTS) {
+            return Priority.POLL;
+        }
+        Priority priority = inFlightCall.priority();
+        return priority.isPoll() ? priority : CallPlaces.laneOf(inFlightCall);
     }
 
     private void send(InFlightCall inFlightCall, Priority lane) {
@@ -262,40 +262,29 @@ public final class GatewayScheduler {
     void observe(InFlightCall inFlightCall, GatewayResult gatewayResult, long askedMs, boolean first) {
         long tookMs = Math.max(0, loop.recentMs() - askedMs);
         note(priorityOf(inFlightCall), gatewayResult, tookMs);
-        if (inFlightCall.hasRunsPlace) {
-            observeForRun(inFlightCall, gatewayResult);
-        }
         seen.authorized += inFlightCall.kind == OperationRef.Kind.AUTHORIZATION && gatewayResult.isOperation() ? 1 : 0;
         if (gatewayResult instanceof GatewayResult.Throttled(long retryAfterMs)) {
-            refused(inFlightCall, retryAfterMs, first);
+            places.refused(inFlightCall, retryAfterMs, first);
         } else if (gatewayResult.isSilence()) {
             timeouts.unanswered(inFlightCall.kind, tookMs);
-            // Only its next request tells a queue from an outage.
-            if (!(first && mayBeInLine(inFlightCall))) {
-                setAside(inFlightCall, inFlightCall.isOnlyPolled() ? State.WAITING : State.OVERDUE);
-            }
+            places.unanswered(inFlightCall);
         } else if (gatewayResult == GatewayResult.Nothing.STILL_RUNNING) {
-            boolean isNews = false;
-            if (mayBeQueuedThere(inFlightCall) && !inFlightCall.isOver()) {
-                isNews = outlasting.add(inFlightCall);
-                if (mayBeInLine(inFlightCall)) {
-                    budget.heardStillRunning(serviceOf(inFlightCall), loop.nowMs());
-                }
-            }
-            if (inFlightCall.state == State.OVERDUE || (isNews && !first)) {
+            boolean wasOverdue = inFlightCall.state == State.OVERDUE;
+            if ((places.stillRunning(inFlightCall) && !first) || wasOverdue) {
                 timeouts.outlasted(inFlightCall.kind);
             }
-            move(inFlightCall, mayBeQueuedThere(inFlightCall) ? State.ACTIVE : State.WAITING);
         } else {
             timeouts.answered(inFlightCall.kind, askedMs, first);
+            counts.add(Count.ANSWERED, CallPlaces.laneOf(inFlightCall), 1);
+            counts.add(Count.ANSWER_MS, CallPlaces.laneOf(inFlightCall), tookMs);
             if (inFlightCall.isSending()) {
-                hadItsTurn(inFlightCall, askedMs, first);
+                places.copyAnswered(
+                        inFlightCall, gatewayResult, first && inFlightCall.origin == CallSafety.Origin.NOBODY);
+            } else {
+                places.lookedUp(inFlightCall, gatewayResult);
             }
-            counts.add(Count.ANSWERED, serviceOf(inFlightCall), 1);
-            counts.add(Count.ANSWER_MS, serviceOf(inFlightCall), tookMs);
-            if (!(gatewayResult instanceof GatewayResult.Decided decided)) {
-                setAside(inFlightCall, State.WAITING);
-            } else if (inFlightCall.kind == OperationRef.Kind.AUTHORIZATION) {
+            if (gatewayResult instanceof GatewayResult.Decided decided
+                    && inFlightCall.kind == OperationRef.Kind.AUTHORIZATION) {
                 authorized += decided.succeeded() ? 1 : 0;
                 declined += decided.succeeded() ? 0 : 1;
             }
@@ -305,72 +294,10 @@ public final class GatewayScheduler {
     /** For a first copy's answer that comes after its timeout. The request has been counted, and only its time is news. */
     void observeLate(InFlightCall inFlightCall, GatewayResult gatewayResult) {
         if (gatewayResult.isOperation()) {
-            leaveRunsWindow(inFlightCall, true);
             heard(gatewayResult, loop.recentMs() - inFlightCall.firstAskedMs());
             seen.authorized += inFlightCall.kind == OperationRef.Kind.AUTHORIZATION ? 1 : 0;
             timeouts.answered(inFlightCall.kind, inFlightCall.firstAskedMs(), true);
-        }
-    }
-
-    /**
-     * An empty search doesn't show that its copy has left the adapter's queue, but after a minute it counts as stuck. A gateway that
-     * answers nothing at all has no queue that moves, and the call then counts towards the backlog of an outage.
-     */
-    private void observeForRun(InFlightCall inFlightCall, GatewayResult gatewayResult) {
-        boolean isStuck = gatewayResult.isSilence()
-                ? health.isSilent(loop.nowMs())
-                : !(gatewayResult instanceof GatewayResult.Throttled) && !mayBeQueuedThere(inFlightCall);
-        if (gatewayResult.isOperation() || (inFlightCall.isSending() && gatewayResult.isAnswer()) || isStuck) {
-            leaveRunsWindow(inFlightCall, gatewayResult.isOperation());
-        }
-    }
-
-    private void leaveRunsWindow(InFlightCall inFlightCall, boolean wasServed) {
-        if (inFlightCall.hasRunsPlace) {
-            inFlightCall.hasRunsPlace = false;
-            counts().runPayoutLeft(wasServed);
-        }
-    }
-
-    /** One that waits in the adapter's queue keeps its place, even if a look-up shows it as pending. */
-    private void setAside(InFlightCall inFlightCall, State as) {
-        move(inFlightCall, outlasting.contains(inFlightCall) && mayBeInLine(inFlightCall) ? State.ACTIVE : as);
-    }
-
-    private void hadItsTurn(InFlightCall inFlightCall, long askedMs, boolean first) {
-        if (first) {
-            int kind = inFlightCall.kind.ordinal();
-            servedUpToMs[kind] = Math.max(servedUpToMs[kind], askedMs);
-        } else {
-            outlasting.remove(inFlightCall);
-        }
-    }
-
-    /** A call that a later one has overtaken is only slow, and is in no queue. A run's has its place in the runs' window. */
-    private boolean mayBeInLine(InFlightCall inFlightCall) {
-        return mayBeQueuedThere(inFlightCall)
-                && !inFlightCall.isOfRun()
-                && servedUpToMs[inFlightCall.kind.ordinal()]
-                        < loop.nowMs() - (loop.wallMs() - inFlightCall.call().sinceMs()) + SAME_BURST_MS;
-    }
-
-    /** A refund or payout that is still running may wait for the adapter's own limiter. After a minute it counts as stuck. */
-    private boolean mayBeQueuedThere(InFlightCall inFlightCall) {
-        return (inFlightCall.kind == OperationRef.Kind.REFUND || inFlightCall.kind == OperationRef.Kind.PAYOUT)
-                && loop.wallMs() - inFlightCall.call().sinceMs() < GatewayBudget.FINAL_WITHIN_MS;
-    }
-
-    /** A slow service takes whichever call comes next, and new calls pause least. So the cluster's oldest hardly pauses. */
-    private void refused(InFlightCall inFlightCall, long retryAfterMs, boolean first) {
-        Priority lane = priorityOf(inFlightCall);
-        long sinceMs = inFlightCall.call().sinceMs();
-        counts.add(Count.REFUSED_AT_ONCE, lane, first ? 1 : 0);
-        if (!first && loop.wallMs() - sinceMs >= OVERDUE_MS && !inFlightCall.isOnlyPolled()) {
-            move(inFlightCall, State.OVERDUE);
-            counts.refusedCallOf(lane, sinceMs);
-            if (lane.isTransfer() && sinceMs <= budget.oldestRefusedMs(lane)) {
-                loop.schedule(retryAfterMs + RetrySchedule.pauseMs(0, loop.random()), inFlightCall::hurry);
-            }
+            places.copyAnswered(inFlightCall, gatewayResult, true);
         }
     }
 
@@ -440,26 +367,11 @@ public final class GatewayScheduler {
         });
     }
 
-    private void move(InFlightCall inFlightCall, State to) {
-        if (!inFlightCall.isOver() && !inFlightCall.hasRunsPlace) {
-            counts.add(inFlightCall.state, serviceOf(inFlightCall), -1);
-            counts.add(to, serviceOf(inFlightCall), 1);
-            inFlightCall.state = to;
-        }
-    }
-
     void opened(InFlightCall inFlightCall) {
         open++;
         failingUndoings += isFailingUndoing(inFlightCall) ? 1 : 0;
-        counts().add(Count.OPENED, serviceOf(inFlightCall), 1);
-        counts.add(State.ACTIVE, serviceOf(inFlightCall), 1);
-        if (inFlightCall.isOnlyPolled() || isRepeatedUndoing(inFlightCall)) {
-            move(inFlightCall, State.WAITING);
-        } else if (inFlightCall.isOfRun()) {
-            move(inFlightCall, State.WAITING);
-            inFlightCall.hasRunsPlace = true;
-            counts.runPayoutOpened();
-        }
+        reportSoon();
+        places.opened(inFlightCall, inFlightCall.isOnlyPolled() || isRepeatedUndoing(inFlightCall));
     }
 
     /** A void or reversal that is declined is tried for ever, and spends that time in pauses. */
@@ -488,13 +400,11 @@ public final class GatewayScheduler {
 
     void closed(InFlightCall inFlightCall, boolean settled, boolean wasUnknown) {
         open--;
-        leaveRunsWindow(inFlightCall, settled);
         failingUndoings -= isFailingUndoing(inFlightCall) ? 1 : 0;
-        counts().add(Count.SETTLED, serviceOf(inFlightCall), settled ? 1 : 0);
-        counts.add(inFlightCall.state, serviceOf(inFlightCall), -1);
+        reportSoon();
+        places.closed(inFlightCall, settled);
         if (wasUnknown) {
             unknown.remove(inFlightCall);
-            outlasting.remove(inFlightCall);
         }
         if (inFlightCall.isPending()) {
             polled.remove(inFlightCall);
@@ -518,6 +428,9 @@ public final class GatewayScheduler {
         reportDue = false;
         health.report(seen, loop.nowMs());
         seen = new GatewayHealth.Sightings();
+        if (places.noteOldest()) {
+            reportSoon();
+        }
         budget.report(counts, loop.nowMs());
         counts.clear();
     }

@@ -50,9 +50,6 @@ final class InFlightCall extends PackedCall {
 
     CallCounts.State state = CallCounts.State.ACTIVE;
 
-    /** Whether it is a run's payout that has a place in the runs' window. */
-    boolean hasRunsPlace;
-
     /** Null until something has gone wrong, unless another may have used the key. */
     private @Nullable CallInDoubt doubt;
 
@@ -170,6 +167,11 @@ final class InFlightCall extends PackedCall {
     /** Whether a request has ended, and the gateway has yet to show any operation. */
     boolean lacksOperation() {
         return lastResult != null && !shown;
+    }
+
+    @Nullable
+    CallResult lastResult() {
+        return lastResult;
     }
 
     boolean isOver() {

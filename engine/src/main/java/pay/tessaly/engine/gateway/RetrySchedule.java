@@ -5,7 +5,7 @@ import java.util.random.RandomGenerator;
 /** How long a call that has no answer pauses before its next request. No safety rests on it. */
 final class RetrySchedule {
     static final long FIRST_PAUSE_MS = 200;
-    private static final long MAX_PAUSE_MS = 4000;
+    static final long MAX_PAUSE_MS = 4000;
 
     /** A gateway's Retry-After counts up to this, so that a payment still ends soon after the gateway is back. */
     private static final long MAX_RETRY_AFTER_MS = 5000;

@@ -1,10 +1,13 @@
 package pay.tessaly.engine.admission;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -75,8 +78,8 @@ class GatewayBudgetTest {
 
     @Test
     void aGatewayThatHasShownNothingGetsOnlyTheCapturesThatASmallOneCouldFinish() {
-        assertThat(capturesTaken(8000)).isEqualTo(30);
-        assertThat(30 + capturesTaken(TIMEOUT_MS)).isEqualTo(33);
+        assertThat(capturesTaken(8000)).isEqualTo(7);
+        assertThat(capturesTaken(TIMEOUT_MS)).isZero();
         assertThat(ask(Work.CHECKOUT)).isNull();
     }
 
@@ -90,19 +93,19 @@ class GatewayBudgetTest {
         assertThat(budget.mustQueue(Priority.REFUND)).isTrue();
 
         assertThat(IntStream.range(0, 200).filter(_ -> ask(Work.REFUND) == null).count())
-                .isEqualTo(33);
+                .isEqualTo(7);
     }
 
     @Test
-    void aPileOfOverduePayoutsLeavesEveryOtherTurnToCheckouts() {
-        CallQueue queue = new CallQueue();
+    void aPileOfOverduePayoutsLeavesMostTurnsToCheckouts() {
+        CallQueue queue = new CallQueue(_ -> 1);
         for (Priority lane : List.of(Priority.PAYOUT, Priority.AUTHORIZATION)) {
             IntStream.range(0, 100).forEach(_ -> queue.add(lane, false, loop, () -> {}));
             loop.nowMs += 60_000;
         }
         assertThat(Stream.generate(() -> queue.next(_ -> true).priority()).limit(20))
                 .filteredOn(Priority::isOfSale)
-                .hasSize(10);
+                .hasSize(15);
     }
 
     @Test
@@ -236,21 +239,29 @@ class GatewayBudgetTest {
     }
 
     @Test
-    void callsGoInTheOrderOfPriorityUntilOneHasYieldedForLongEnough() {
-        List<String> sent = new ArrayList<>();
-        CallQueue queue = new CallQueue();
-        queue.add(Priority.PAYOUT_POLL, false, loop, () -> sent.add("payout's poll"));
-        queue.add(Priority.POLL, false, loop, () -> sent.add("poll"));
-        queue.add(Priority.PAYOUT, false, loop, () -> sent.add("payout"));
-        queue.add(Priority.AUTHORIZATION, false, loop, () -> sent.add("authorization"));
-        loop.nowMs = 1000;
-        queue.add(Priority.CAPTURE, false, loop, () -> sent.add("capture"));
-        loop.nowMs = 6000;
-        queue.add(Priority.CAPTURE, false, loop, () -> sent.add("late capture"));
-        for (var next = queue.next(_ -> true); next != null; next = queue.next(_ -> true)) {
-            next.send().run();
+    void lanesShareTheTurnsByTheirWeightsAndNoneSavesTurnsUp() {
+        CallQueue queue = new CallQueue(_ -> 1);
+        IntStream.range(0, 5000).forEach(_ -> queue.add(Priority.CAPTURE, false, loop, () -> {}));
+        IntStream.range(0, 1000).forEach(_ -> queue.next(_ -> true));
+        Priority.ALL.forEach(lane -> IntStream.range(0, 1000).forEach(_ -> queue.add(lane, false, loop, () -> {})));
+
+        Map<Priority, Long> turns = Stream.generate(() -> queue.next(_ -> true).priority())
+                .limit(1160)
+                .collect(Collectors.groupingBy(lane -> lane, Collectors.counting()));
+        Priority.ALL.forEach(lane ->
+                assertThat(turns.get(lane)).as("%s", lane).isCloseTo(Math.round(1000 * lane.weight), within(2L)));
+    }
+
+    @Test
+    void capturesKeepUpWithTheAuthorizationsOfLargeOrders() {
+        CallQueue queue = new CallQueue(lane -> lane == Priority.AUTHORIZATION ? 31 : 1);
+        IntStream.range(0, 100).forEach(_ -> queue.add(Priority.AUTHORIZATION, false, loop, () -> {}));
+        while (!queue.isEmpty()) {
+            if (queue.next(_ -> true).priority() == Priority.AUTHORIZATION) {
+                IntStream.range(0, 30).forEach(_ -> queue.add(Priority.CAPTURE, false, loop, () -> {}));
+            }
+            assertThat(queue.size(Priority.CAPTURE)).isLessThanOrEqualTo(30);
         }
-        assertThat(sent).containsExactly("capture", "authorization", "payout", "late capture", "poll", "payout's poll");
     }
 
     @Test

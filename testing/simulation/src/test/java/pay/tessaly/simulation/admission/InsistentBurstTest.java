@@ -35,7 +35,7 @@ class InsistentBurstTest extends ShopWorld {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {333, 750})
+    @ValueSource(ints = {333, 750, 2000})
     void refundsEndInTimeAtAnAdapterThatQueuesThemAndShowsThemAsPending(int everyMs) {
         shop.sell(100, 6000);
         answer(request -> isRefund(request) && isQueued(new String(request.body(), UTF_8)), 409);
@@ -145,7 +145,7 @@ class InsistentBurstTest extends ShopWorld {
     }
 
     @ParameterizedTest
-    @ValueSource(ints = {200, 500})
+    @ValueSource(ints = {200, 500, 2000})
     void capturesEndInTimeAtAGatewayThatLimitsOnlyThem(int everyMs) {
         String hold = Shop.order(0, 1, "\"capture\": \"manual\",");
         shop.runJob(REQUESTS, i -> new Shop.Call("PUT", "/v1/checkouts/h" + i + "?wait=9&until=authorized", hold));
@@ -158,15 +158,9 @@ class InsistentBurstTest extends ShopWorld {
     }
 
     @Test
-    @ExpectedToFail(value = "burst-of-captures-ends-late", withExceptions = AssertionError.class)
-    void evenIfItTakesOneCaptureInTwoSeconds() {
-        capturesEndInTimeAtAGatewayThatLimitsOnlyThem(2000);
-    }
-
-    @Test
     @ExpectedToFail(value = "queued-refunds-outrun-the-slow-start", withExceptions = AssertionError.class)
-    void orOneRefund() {
-        refundsEndInTimeAtAnAdapterThatQueuesThemAndShowsThemAsPending(2000);
+    void evenIfItTakesOneRefundInFiveSeconds() {
+        refundsEndInTimeAtAnAdapterThatQueuesThemAndShowsThemAsPending(5000);
     }
 
     private static boolean isRefund(Request request) {

@@ -301,6 +301,29 @@ class StuckPaymentsTest extends ShopWorld {
     }
 
     @Test
+    void aBurstOfThemKeepsAFlowOfOthersOutOnlyUntilTheLaneStandsStill() {
+        shop.sell(100, 4000);
+        time.passMs(2000);
+        answer(
+                request -> request.target().equals("/v1/refunds")
+                        && (keyOf(request).contains(":stuck") || time.chance(0.1)),
+                503);
+        String terms = "{\"seller\": \"s0\", \"amount\": 10}";
+        List<Reply> replies = new ArrayList<>();
+        for (int i = 0; i < 180; i++) {
+            world.client().call("PUT", refundOf(100 + i), terms, replies::add);
+            for (int stuck = 0; i == 30 && stuck < 45; stuck++) {
+                world.client().call("PUT", "/v1/checkouts/c" + stuck + "/refunds/stuck", terms, _ -> {});
+            }
+            time.passMs(333);
+        }
+
+        assertThat(replies.stream().filter(reply -> reply.status() == 429).count())
+                .as("three come in a second")
+                .isLessThanOrEqualTo(18);
+    }
+
+    @Test
     void anOutageOfRefundsStopsNoCheckout() {
         shop.sell(100, 3000);
         time.passMs(2000);
