@@ -521,6 +521,11 @@ final class ProposalBatcher implements Leader {
     }
 
     @Override
+    public boolean overlapsRounds() {
+        return pacer.overlaps();
+    }
+
+    @Override
     public long backlogMs() {
         Round first = committing.peek();
         Batch oldest = first != null && first.batch != null ? first.batch : batches.peek();

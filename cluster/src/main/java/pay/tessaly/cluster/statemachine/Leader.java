@@ -37,6 +37,9 @@ public interface Leader {
     /** How long the oldest command that isn't committed has waited. */
     long backlogMs();
 
+    /** Whether the replicas are so far apart, and the node so far from busy, that commits leave without waiting for each other. */
+    boolean overlapsRounds();
+
     /** Whether a commit needs a disk that is nearly full: this node's, or a follower's. */
     boolean isDiskNearlyFull();
 

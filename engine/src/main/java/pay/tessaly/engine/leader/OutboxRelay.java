@@ -43,6 +43,9 @@ public final class OutboxRelay {
     private static final int MIN_WINDOW = 3;
     private static final int MAX_WINDOW = 8;
 
+    /** Far apart, some twenty commits come before a batch is answered, and a checkout would wait for a place in the window. */
+    private static final int FAR_FACTOR = 4;
+
     private record Outage(long sinceMs, long retryAtMs) {}
 
     final PostTraces traces;
@@ -159,7 +162,9 @@ public final class OutboxRelay {
     private boolean mayPush(int ledgerShard) {
         Outage outage = outages[ledgerShard];
         return outage == null
-                ? inFlight[ledgerShard] < Math.clamp(IN_FLIGHT_BUDGET / inFlight.length, MIN_WINDOW, MAX_WINDOW)
+                ? inFlight[ledgerShard]
+                        < Math.clamp(IN_FLIGHT_BUDGET / inFlight.length, MIN_WINDOW, MAX_WINDOW)
+                                * (leader.overlapsRounds() ? FAR_FACTOR : 1)
                 : inFlight[ledgerShard] == 0 && context.reactor().loop().nowMs() >= outage.retryAtMs;
     }
 

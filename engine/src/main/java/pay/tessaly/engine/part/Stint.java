@@ -76,6 +76,11 @@ public final class Stint implements Leader {
     }
 
     @Override
+    public boolean overlapsRounds() {
+        return leader.overlapsRounds();
+    }
+
+    @Override
     public long backlogMs() {
         return leader.backlogMs();
     }

@@ -83,6 +83,11 @@ class GatewaySchedulerTest {
         }
 
         @Override
+        public boolean overlapsRounds() {
+            return false;
+        }
+
+        @Override
         public long backlogMs() {
             return 0;
         }
