@@ -29,7 +29,7 @@ record Form(SortedMap<String, List<String>> fields) {
     /** Every call also takes {@code expand}. */
     void allowOnly(Set<String> names) {
         for (String field : fields.keySet()) {
-            String name = field.split("\\[", 2)[0];
+            String name = field.indexOf('[') < 0 ? field : field.substring(0, field.indexOf('['));
             if (!names.contains(name) && !name.equals("expand")) {
                 throw ApiError.invalid("parameter_unknown", "Received unknown parameter: " + name)
                         .with("param", name);
@@ -75,7 +75,7 @@ record Form(SortedMap<String, List<String>> fields) {
         Map<String, String> metadata = new TreeMap<>();
         under("metadata")
                 .forEach((name, values) ->
-                        metadata.put(name.substring("metadata[".length(), name.length() - 1), values.getLast()));
+                        metadata.put(name.substring("metadata[".length(), name.length() - 1).intern(), values.getLast()));
         if (metadata.size() > METADATA_KEYS_MAX
                 || metadata.entrySet().stream()
                         .anyMatch(each -> each.getKey().length() > METADATA_KEY_CHARS_MAX

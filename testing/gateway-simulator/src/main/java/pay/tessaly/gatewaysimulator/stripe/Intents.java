@@ -1,5 +1,6 @@
 package pay.tessaly.gatewaysimulator.stripe;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,7 +21,7 @@ record Intents(Account account) {
 
     Intent create(Form form, long latencyUs) {
         var intent = new Intent();
-        intent.currency = form.required("currency").toLowerCase(Locale.ROOT);
+        intent.currency = form.required("currency").toLowerCase(Locale.ROOT).intern();
         form.required("amount");
         intent.amount = form.number("amount", 0, 1, AMOUNT_MAX);
         if (!intent.currency.matches("[a-z]{3}")) {
@@ -29,7 +30,7 @@ record Intents(Account account) {
             throw ApiError.invalid("", "return_url needs confirm to be true.").with("param", "return_url");
         }
         Units.requireChargeable(intent.amount, intent.currency);
-        intent.metadata.putAll(form.metadata());
+        intent.metadata = Map.copyOf(form.metadata());
         intent.id = account.newId("pi_");
         intent.paymentMethod = form.text("payment_method");
         intent.customer = form.text("customer");
@@ -63,7 +64,7 @@ record Intents(Account account) {
             account.stored().usedCards.add(intent.paymentMethod);
         }
         intent.returnUrl = form.text("return_url");
-        intent.chargeMetadata = Map.copyOf(intent.metadata);
+        intent.chargeMetadata = intent.metadata;
         boolean allowsChallenge = !form.flag("error_on_requires_action") && !form.flag("off_session");
         String page = intent.returnUrl.isEmpty() ? NO_PAGE : intent.returnUrl;
         Backend.Asked hold =
@@ -139,7 +140,9 @@ record Intents(Account account) {
         }
         intent.capture = capture;
         intent.received = amount;
-        intent.metadata.putAll(metadata);
+        Map<String, String> all = new HashMap<>(intent.metadata);
+        all.putAll(metadata);
+        intent.metadata = Map.copyOf(all);
         if (List.of("pm_card_createDispute", "pm_card_createDisputeProductNotReceived")
                 .contains(intent.paymentMethod)) {
             labels.keySet().retainAll(List.of("reference", "seller"));

@@ -1,5 +1,6 @@
 package pay.tessaly.gatewaysimulator.stripe;
 
+import java.util.EnumMap;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import java.util.ArrayList;
@@ -25,6 +26,9 @@ final class Stored {
     List<Transaction> transactions = new ArrayList<>();
 
     Map<String, Key> keys = new HashMap<>();
+
+    /** Each endpoint's first answer, against which its others are packed. */
+    Map<Endpoint, String> samples = new EnumMap<>(Endpoint.class);
 
     /** By reference, the refunds and transfers that have stored a 500 and have made nothing. */
     Map<String, Unfinished> unfinished = new HashMap<>();
@@ -61,7 +65,7 @@ final class Stored {
         /** The latency of the request that made it. */
         long workedUs;
 
-        Map<String, String> metadata = new TreeMap<>();
+        Map<String, String> metadata = Map.of();
 
         /** A charge copies the metadata once, and misses later changes. */
         Map<String, String> chargeMetadata = Map.of();
@@ -79,7 +83,7 @@ final class Stored {
         boolean isUncapturable;
 
         long disputed;
-        List<String> refunds = new ArrayList<>();
+        List<String> refunds = new ArrayList<>(0);
 
         /** The two ids share their digits. */
         String chargeId() {
@@ -121,6 +125,6 @@ final class Stored {
     /** @param isAbandoned Stripe's staff have said that they will never complete it */
     record Unfinished(Endpoint endpoint, Form form, boolean isAbandoned) {}
 
-    /** @param request the path and parameters that it was first used with */
-    record Key(String request, long usedUs, int status, String body) {}
+    /** @param request a hash of the path and parameters that it was first used with */
+    record Key(int request, long usedUs, int status, Packing.Packed body) {}
 }

@@ -144,7 +144,7 @@ record StripeDialect(FakeStripe fake, Backend backend) implements Dialect {
     }
 
     private Work write(Call call, Form form, String key, String reference, Fault fault, long latencyUs) {
-        String asked = call.path() + form.fields();
+        int asked = (call.path() + form.fields()).hashCode();
         Stored.Key known = fake.stored.keys.get(key);
         if (key.length() > KEY_CHARS_MAX) {
             throw ApiError.invalid("", "An idempotency key has up to 255 characters.");
@@ -152,10 +152,11 @@ record StripeDialect(FakeStripe fake, Backend backend) implements Dialect {
             throw new ApiError(
                     409, "idempotency_error", "idempotency_key_in_use", "A request with this key is running.");
         } else if (known != null && backend.nowUs() - known.usedUs() < backend.keyTtlUs()) {
-            if (!known.request().equals(asked)) {
+            if (known.request() != asked) {
                 throw new ApiError(400, "idempotency_error", "", "The key was first used with other parameters.");
             }
-            return new Work.Answer(reference, () -> stored(new Answer(known.status(), known.body(), true), "true"));
+            String body = Packing.unpack(known.body(), fake.stored.samples.getOrDefault(call.endpoint(), ""));
+            return new Work.Answer(reference, () -> stored(new Answer(known.status(), body, true), "true"));
         }
         String object = call.endpoint() == Endpoint.CREATE_REFUND
                 ? form.text("charge").replaceFirst("^ch_", "pi_") + form.text("payment_intent")
@@ -168,8 +169,9 @@ record StripeDialect(FakeStripe fake, Backend backend) implements Dialect {
         List<Integer> made = new ArrayList<>();
         Answer answer = runWith(fault, call, form, reference, latencyUs, made);
         if (!key.isEmpty() && answer.hasBegun) {
+            String sample = fake.stored.samples.computeIfAbsent(call.endpoint(), _ -> answer.body);
             fake.runningKeys.add(key);
-            fake.stored.keys.put(key, new Stored.Key(asked, backend.nowUs(), answer.status, answer.body));
+            fake.stored.keys.put(key, new Stored.Key(asked, backend.nowUs(), answer.status, Packing.pack(answer.body, sample)));
         }
         return new Work.Answer(reference, () -> {
             synchronized (fake) {

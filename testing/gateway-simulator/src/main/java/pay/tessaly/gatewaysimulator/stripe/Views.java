@@ -1,5 +1,6 @@
 package pay.tessaly.gatewaysimulator.stripe;
 
+import java.util.TreeMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +40,7 @@ record Views(Account account) {
     }
 
     private static ObjectNode with(Map<String, String> metadata, ObjectNode json) {
-        metadata.forEach(json.putObject("metadata")::put);
+        new TreeMap<>(metadata).forEach(json.putObject("metadata")::put);
         return json;
     }
 
