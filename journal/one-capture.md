@@ -33,10 +33,16 @@ which it can still stop.
 Fixed weights, with each leg capped at what it has left, would not depend on the order of events. They were passed over
 because a leg that is mostly refunded would bear more than its part of what the shopper still paid.
 
-The order of events therefore matters after a restore, which usually books a lost dispute before a lost refund. A refund's
-terms at the gateway say how many disputes its capture had, and each share keeps its weight, so the later disputes are
-divided again. That is exact unless such a dispute is already won in part or allocated, or the refund was declined or
-failed. The total is right in every case, and finance can move a chargeback that is still whole.
+The order of events therefore matters after a restore, which may book a lost refund at any point among the disputes. A
+refund's terms at the gateway say how many disputes its capture had. The capture keeps its disputes and wins in order, and
+plays them again with the refund in its place. A refund that is booked too early is left out until its disputes have come.
+The first version divided only whole disputes again, and so missed wins and early refunds. `OneCaptureTest` compares 2,000
+random stories with a shuffled restore of each.
+
+One difference is left. A refund that was open when a dispute was booked counts against its leg, even if it is declined or
+fails afterwards, and a restore can't know that it was open. Dividing again at each decline would close that. We didn't
+build it, because sellers' balances would then move with no event, and the events' shares would no longer add up to a
+leg's `charged_back`.
 
 Shares stay where they are. So one leg can have an `over_refunded` break while another, whose refund later failed or whose
 dispute was won, has money left.

@@ -43,10 +43,12 @@ method, and its intent is confirmed all the same.
 **Fixed:** Both remedies are in place, and an empty method is declined with `payment_method_missing`. Item 13 now applies to
 saved cards too.
 
-### 3. The guide's third step blocks its fourth (open)
+### 3. The guide's third step blocks its fourth (fixed)
 
 `check-stripe` leaves a scratch cluster's payments in the sandbox. `init` then finds them, answers `earlier_cluster`,
 and advises a restore. The guide doesn't mention `--ignore-earlier-cluster`. This is **verified in our code** only.
+
+**Fixed:** The check's relay renames the scratch cluster's labels, so `init` takes its payments for a stranger's.
 
 ### 4. `init` sees only the newest 100 transactions (fixed)
 
@@ -57,14 +59,18 @@ again. This is **verified in our code** only.
 **Fixed:** `NewestRows` pages through the newest 10,000 rows. Stripe lists newest first, so a longer history's first rows are
 still not searched.
 
-### 5. Any refusal of a capture cancels the hold (open)
+### 5. Any refusal of a capture cancels the hold (fixed)
 
 `Intents.capture` doesn't tell an issuer's decline from a 400 about our own request. Either one frees the hold for good,
 even if legs have shipped. No money moves twice, but the sale is lost where an operator could have saved it.
 
 - **Memory:** Stripe refuses a partial capture below the currency's minimum charge. **The fake** captures a single cent.
 
-### 6. The settlement currencies may be wrong (open)
+**Fixed:** Only a 402, or an amount that is too small, frees the hold. Any other 400 leaves the call to an operator, who can capture
+in the dashboard. We first answered it as a busy key, and the list of stuck payments then said that Stripe hadn't answered.
+The fake refuses a capture under 50 units.
+
+### 6. The settlement currencies may be wrong (fixed)
 
 - **Verified:** the OpenAPI document says that `external_accounts` is returned only where `controller[is_controller]` is
   true. So a platform's own account probably lacks it, which leaves the default currency and the balance's.
@@ -73,14 +79,20 @@ even if legs have shipped. No money moves twice, but the sale is lost where an o
   would be accepted, and converted.
 - **The fake** lists exactly the settlement currencies.
 
+**Fixed:** Only the default currency is taken from Stripe, and `STRIPE_CURRENCIES` states the others. `check-stripe` sells in each,
+and fails if Stripe converts it. The fake lists a currency only after its first transaction.
+
 ## Balance transactions
 
-### 7. One failing read stops the whole log (open)
+### 7. One failing read stops the whole log (fixed)
 
 `Transactions.convert` reads each dispute's charge and each reversal's transfer in turn, within the page's one deadline
 of at most 30 seconds. Any failure starts the page again, and later windows wait behind it. So a lasting 403 or 404
 stops reconciliation, and so could a page with very many disputes. This is **verified in our code** only. A row whose
 original is missing should be logged without labels, and open a break.
+
+**Fixed:** A 403 or 404 gives a row without labels. A page ends after four such reads, and its cursor goes on from there. The fake
+can forbid a call.
 
 ### 8. A fee of the type `adjustment` opens a break (fixed)
 
@@ -89,7 +101,7 @@ original is missing should be logged without labels, and open a break.
 
 **Fixed:** Such an adjustment is booked as a fee.
 
-### 9. A returned fee is never booked (open)
+### 9. A returned fee is never booked (fixed)
 
 The guide admits this.
 
@@ -97,16 +109,23 @@ The guide admits this.
   are from 2023 or 2024. Each would open a break.
 - **The fake** never returns a fee, so no simulation meets one.
 
-### 10. Documented types and fields are unread (open)
+**Fixed:** The feed has the type `fee_reversal`. A negative `fee` would have needed no new type, but release 0.6.0 would book it
+with the wrong sign during an upgrade. The fake returns a won dispute's fee.
+
+### 10. Documented types and fields are unread (fixed)
 
 - **Verified:** `payout_minimum_balance_hold` and its release, `reserve_hold`, `reserve_release`, `reserve_transaction`
   and `connect_collection_transfer` all exist, and each opens a break. `balance_type` has four values and is ignored, so
   a top-up of another balance is booked as one of the payments balance.
 - `mainRow` doesn't check the kind of `source`. No recording shows what a failed refund's adjustment has there.
 
+**Fixed:** Holds and releases of reserves make no row, since the money stays the platform's. Nor does the issuing balance.
+`connect_collection_transfer` still opens a break, because someone must decide who bears it. A row whose source is of the
+wrong kind opens one too. The fake can keep a reserve.
+
 ## What the fake and `check-stripe` can't show
 
-### 11. A refusal's replay is unproved (open)
+### 11. A refusal's replay is unproved (fixed)
 
 `Outflows.send` declines a refund or a transfer at once only if the repeat has `Idempotent-Replayed`. Otherwise the call
 counts as rejected, and Stripe's code is lost. After an earlier lost answer, it waits for an operator.
@@ -115,20 +134,36 @@ counts as rejected, and Stripe's code is lost. After an earlier lost answer, it 
 - **The fake** stores every 400 but that for an unknown parameter's name. `check-stripe` has no refund or transfer
   refused, and tries neither a saved card nor a partial capture.
 
-### 12. A second confirmation during a challenge changes nothing in the fake (open)
+**Fixed:** An error whose code starts with `parameter_` is final at once, since every copy has the same parameters. The fake no
+longer stores those. In the recordings, just such an error lacks the header `Stripe-Should-Retry` that every other write
+has. Any other refusal that isn't stored has its code logged. `check-stripe` now has a transfer refused, charges a saved
+card, and captures one leg.
+
+### 12. A second confirmation during a challenge changes nothing in the fake (fixed)
 
 Its own comment says that the challenge starts anew, which is also how Stripe behaves (**memory**). Two racing copies
 could then leave the cluster with a dead URL. `check-stripe` races them, but never compares the URL with the intent's.
+
+**Fixed:** Where a challenge is allowed, all copies of a confirmation share a numbered key. The fake ends the first page, and
+`check-stripe` compares the two URLs.
 
 ## Lesser points
 
 | Item | Point | Evidence |
 | --- | --- | --- |
-| 13 (open) | A repeat that finds a canceled intent reports `canceled`, and not the issuer's code | Verified: any update clears `last_payment_error` |
-| 14 (open) | A challenge's URL is stored in the replicated state, and so in backups, with the intent's client secret | Verified in our code, and in a recorded URL |
-| 15 (open) | `off_session` is never sent, so a saved card without its shopper claims no exemption from a challenge | The parameter is verified, and its effect is memory |
-| 16 (open) | Amounts in BHD, JOD, KWD, OMR and TND may have to end in 0. Neither side checks that | Memory |
-| 17 (open) | `holds` pages through all intents of 31 days, which is 26,000 reads at one checkout a second | Verified: the list has no filter by status |
+| 13 (fixed) | A repeat that finds a canceled intent reports `canceled`, and not the issuer's code | Verified: any update clears `last_payment_error` |
+| 14 (fixed) | A challenge's URL is stored in the replicated state, and so in backups, with the intent's client secret | Verified in our code, and in a recorded URL |
+| 15 (fixed) | `off_session` is never sent, so a saved card without its shopper claims no exemption from a challenge | The parameter is verified, and its effect is memory |
+| 16 (fixed) | Amounts in BHD, JOD, KWD, OMR and TND may have to end in 0. Neither side checks that | Memory |
+| 17 (fixed) | `holds` pages through all intents of 31 days, which is 26,000 reads at one checkout a second | Verified: the list has no filter by status |
+
+| Item | Fix |
+| --- | --- |
+| 13 | The code comes from the failed charge. A failed challenge has none, so its cancellation's reason stands for it |
+| 14 | The URL is sealed with the cluster's secret as it leaves the connector, and opened for the API and for webhooks |
+| 15 | A token can end in `:off_session`. We don't infer it from a saved card, since its shopper may well be present |
+| 16 | A page of Stripe's from 2022 confirms the rule, and both sides now have it. Legs aren't checked one by one when an order is placed, so a capture of some of them can still be declined. The guide says so |
+| 17 | The last three hours are listed, and older holds come from the search. The search isn't among the schemas that we have, so only the SDK's form of it was checked. `check-stripe` sends it |
 
 ## What agreed
 
