@@ -29,6 +29,9 @@ public final class LogDuty implements Duty {
     /** The pause is this much shorter than the quiet time before it. */
     private static final int QUIET_PER_PAUSE = 8;
 
+    /** Payments wait for the first reader after a restart, so the sweeps start nothing while it has more than this to read. */
+    private static final long BEHIND_S = 20;
+
     /** A second is read only when it is over, and its last transactions have had a moment to show. */
     private static final long SETTLE_MS = 500;
 
@@ -109,7 +112,8 @@ public final class LogDuty implements Duty {
             askedMs = nowMs;
             first.readUntil(line.secondAt(nowMs - SETTLE_MS));
         }
-        for (int i = 0; i < SWEEPS.size() && leader.backlogMs() < YIELD_AT_BACKLOG_MS; i++) {
+        boolean isBehind = first.askedUntilS() - log.readUntilS(0) > BEHIND_S;
+        for (int i = 0; i < SWEEPS.size() && !isBehind && leader.backlogMs() < YIELD_AT_BACKLOG_MS; i++) {
             Sweep sweep = SWEEPS.get(i);
             LogReader reader = readers.get(i + 1);
             long toS = Math.min(line.secondAt(nowMs) - sweep.lagS, log.readUntilS(0));

@@ -10,8 +10,13 @@ import pay.tessaly.cluster.statemachine.Leader;
  * backwards, so a busy stretch is divided into windows. They are read side by side, and logged oldest first.
  */
 final class LogReader {
-    /** A window is read only when it is among this many from the front, which bounds the requests and the rows in memory. */
-    private static final int LANES = 16;
+    /** How many windows are read at once. One that is done takes no lane, or a single slow window would stop them all. */
+    private static final int LANES = 32;
+
+    /** No further window is started while this many transactions wait in memory for an earlier one. */
+    private static final int MAX_WAITING_TRANSACTIONS = 100_000;
+
+    private static final int MAX_WINDOWS = 256;
 
     private static final int PARTS = 4;
     private static final int MAX_COMMAND_TRANSACTIONS = 500;
@@ -64,7 +69,9 @@ final class LogReader {
 
     /** Does nothing while it is far behind, and then takes all the time that has passed as one window. */
     void readUntil(long toS) {
-        if (toS > askedUntilS && windows.size() < LANES) {
+        if (toS > askedUntilS
+                && windows.size() < MAX_WINDOWS
+                && windows.stream().filter(window -> !window.isDone).count() < LANES) {
             windows.add(new Window(askedUntilS, toS));
             askedUntilS = toS;
             goOn();
@@ -75,7 +82,14 @@ final class LogReader {
         while (!windows.isEmpty() && windows.getFirst().isDone) {
             append(windows.removeFirst());
         }
-        for (Window window : List.copyOf(windows.subList(0, Math.min(LANES, windows.size())))) {
+        int lanes = 0;
+        int waiting = 0;
+        for (Window window : List.copyOf(windows)) {
+            if (lanes == LANES || waiting >= MAX_WAITING_TRANSACTIONS) {
+                return;
+            }
+            lanes += window.isDone ? 0 : 1;
+            waiting += window.newestFirst.size();
             if (!window.isStarted) {
                 window.isStarted = true;
                 read(window, "", 0);

@@ -74,8 +74,8 @@ record Form(SortedMap<String, List<String>> fields) {
     Map<String, String> metadata() {
         Map<String, String> metadata = new TreeMap<>();
         under("metadata")
-                .forEach((name, values) ->
-                        metadata.put(name.substring("metadata[".length(), name.length() - 1).intern(), values.getLast()));
+                .forEach((name, values) -> metadata.put(
+                        name.substring("metadata[".length(), name.length() - 1).intern(), values.getLast()));
         if (metadata.size() > METADATA_KEYS_MAX
                 || metadata.entrySet().stream()
                         .anyMatch(each -> each.getKey().length() > METADATA_KEY_CHARS_MAX

@@ -171,7 +171,8 @@ record StripeDialect(FakeStripe fake, Backend backend) implements Dialect {
         if (!key.isEmpty() && answer.hasBegun) {
             String sample = fake.stored.samples.computeIfAbsent(call.endpoint(), _ -> answer.body);
             fake.runningKeys.add(key);
-            fake.stored.keys.put(key, new Stored.Key(asked, backend.nowUs(), answer.status, Packing.pack(answer.body, sample)));
+            fake.stored.keys.put(
+                    key, new Stored.Key(asked, backend.nowUs(), answer.status, Packing.pack(answer.body, sample)));
         }
         return new Work.Answer(reference, () -> {
             synchronized (fake) {

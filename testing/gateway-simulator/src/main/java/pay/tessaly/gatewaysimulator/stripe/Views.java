@@ -1,10 +1,10 @@
 package pay.tessaly.gatewaysimulator.stripe;
 
-import java.util.TreeMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.gatewaysimulator.model.ControlJson;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
