@@ -32,7 +32,7 @@ order, and the list one of the checkout.
 | Splits | A waiting checkout is parked, and its events' keys start with its id | `attempts` |
 | A take-over | Nothing is lost, and the wait goes on | `take-over-attempts` |
 | A restore that loses history | The checkout adopts each later attempt that the gateway shows, without its token. Then it waits no longer, since a cancel during the wait leaves no sign at the gateway | `restored-attempts` |
-| Upgrades | The field and the call get 503 below `V0_7` | `Order.since` |
+| Upgrades | The field and the call get 503 below `V0_7` | `SellerSettingsTest.itWaitsForTheUpgrade` |
 
 ## A wrong guess
 

@@ -7,6 +7,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.base.FeatureLevel;
+import tools.jackson.databind.JsonNode;
 
 /** What a seller's settings mean for payouts, runs and schedules. */
 class SellerSettingsTest {
@@ -61,6 +62,13 @@ class SellerSettingsTest {
         assertThat(api.takes("GET /v1/events").body().path("events").valueStream())
                 .map(event -> event.path("type").asString())
                 .contains("settings.changed", "debt.repaid", "debt.written_off");
+        assertThat(api.takes("GET /v1/ledger-summary?from=2020-01-01&to=2099-12-31")
+                        .body()
+                        .findValues("accounts")
+                        .stream()
+                        .flatMap(JsonNode::valueStream))
+                .map(each -> each.path("account").asString() + ' ' + each.path("closing"))
+                .contains("seller:*:reserve 100", "platform:bank -50", "platform:bad_debt -20");
     }
 
     @Test
@@ -86,6 +94,7 @@ class SellerSettingsTest {
                 "PUT /v1/sellers/s/settings {'block_if_in_debt':true}",
                 "PUT /v1/sellers/s/write-offs/w {'currency':'EUR','amount':20,'reason':'r'}",
                 "PUT /v1/payout-runs/r {'currency':'USD','group':'g'}",
+                "PUT /v1/checkouts/c {'shopper':'u','currency':'USD','payment_method':'tok','retry_until':'2027-01-16T00:00:00Z','legs':[{'seller':'s','amount':1}]}",
                 "PUT /v1/payout-schedules/s {'currency':'USD','cron':'0 6 * * MON'}"
             })
     void itWaitsForTheUpgrade(String call) {
