@@ -9,4 +9,7 @@
 **Fix.** The briefing carries what is left of the wait for a refund, a payout or a partial reversal. We didn't count it from the saved time of the word, since a clock that jumps would then fail a payment whose copy can still run.
 A crash still begins the wait again.
 
+`pending-splits` had failed now and then before that, with a refund still open. We traced seed 14 at 5a510ab2: the operator's word came at 44 s, crashes went on until 73 s, and two splits then began the wait again, at 94 and 99 s.
+The refund was late, and no answer was wrong. With the fix, none of 300 seeds failed.
+
 **Test.** That seed, and `CallSafetyTest`.

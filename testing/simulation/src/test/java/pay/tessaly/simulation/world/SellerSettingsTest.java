@@ -62,11 +62,13 @@ class SellerSettingsTest {
         assertThat(api.takes("GET /v1/events").body().path("events").valueStream())
                 .map(event -> event.path("type").asString())
                 .contains("settings.changed", "debt.repaid", "debt.written_off");
-        assertThat(api.takes("GET /v1/ledger-summary?from=2020-01-01&to=2099-12-31")
-                        .body()
-                        .findValues("accounts")
-                        .stream()
-                        .flatMap(JsonNode::valueStream))
+        assertThat(
+                        api
+                                .takes("GET /v1/ledger-summary?from=2020-01-01&to=2099-12-31")
+                                .body()
+                                .findValues("accounts")
+                                .stream()
+                                .flatMap(JsonNode::valueStream))
                 .map(each -> each.path("account").asString() + ' ' + each.path("closing"))
                 .contains("seller:*:reserve 100", "platform:bank -50", "platform:bad_debt -20");
     }
