@@ -74,3 +74,7 @@ A run took turns of 6 s with each switch. These are the typical waits of each tu
 - **No change to ticks or rounds shows.** We expected overlap to halve the waits for rounds. But a round is late because its threads are, and more rounds make them later.
 - Half as many reactors took a third less CPU on 6 × 8 (424 µs against 642), and 18% less on 3 × 4 (176 against 213), with no shorter wait. They would also halve what a node can carry, so the default stays.
 - The full collections came from a young space of a fixed size, beside about 30 MB of live heap for each replica. It may now shrink (abe6fdcf).
+
+## More machines
+
+**The question.** Does a node's cost for a checkout survive the fan-out of 24 machines of four cores, at 200,000 a second? That is the rate for each node that three of them carry.
