@@ -33,6 +33,11 @@ interface ClientConnection {
 
     boolean hasRoom();
 
+    /** None, unless it speaks HTTP/2. */
+    default StreamForecast.Streams streams() {
+        return StreamForecast.Streams.NONE;
+    }
+
     /** Writes the request. It never calls back before it returns. */
     void begin(Request request, Call call);
 

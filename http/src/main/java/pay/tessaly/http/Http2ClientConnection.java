@@ -72,6 +72,11 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
         return openCalls() < streamsMax && !draining && blocked.isEmpty() && channel.isWritable();
     }
 
+    @Override
+    public StreamForecast.Streams streams() {
+        return new StreamForecast.Streams(openCalls(), draining ? 0 : Math.max(0, streamsMax - openCalls()));
+    }
+
     private int openCalls() {
         return streams.size() + resting.size() + (woken == null ? 0 : 1);
     }

@@ -24,7 +24,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Calls one server from one event loop, over a pool of connections that grows as streams run out. It never retries:
+ * Calls one server from one event loop, over a pool of connections that grows before streams run out. It never retries:
  * only the caller knows whether that is safe, though {@link Response#NOT_SENT} always is.
  *
  * <p>A connection stays with the address that it was dialled at. So each has a greatest age, and repeated errors bring a new look-up.
@@ -64,6 +64,7 @@ public final class HttpClient implements AutoCloseable {
     private final SequencedSet<Pooled> roomy = new LinkedHashSet<>();
 
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
+    private final StreamForecast forecast = new StreamForecast();
     private @Nullable ClientConnection current;
     private int dialing;
     private int dialsInTurn;
@@ -278,15 +279,29 @@ public final class HttpClient implements AutoCloseable {
     }
 
     private void grow(long nowNs) {
+        int callsPerConnection = version.expectsHttp2() ? Http2Session.STREAMS_MAX : 1;
+        growBy(Math.ceilDiv(waiting.size(), callsPerConnection), nowNs);
+    }
+
+    private void growAhead(long nowNs) {
+        StreamForecast.Streams all = StreamForecast.Streams.NONE;
+        int widest = 1;
+        for (Pooled pooled : pool) {
+            StreamForecast.Streams streams = pooled.connection.streams();
+            all = all.plus(streams);
+            widest = Math.max(widest, streams.open() + streams.free());
+        }
+        growBy(Math.ceilDiv(forecast.shortfall(all), widest), nowNs);
+    }
+
+    /** Those that are being opened count towards the number. */
+    private void growBy(int connections, long nowNs) {
         boolean http2 = version.expectsHttp2();
         int connectionsMax = http2
                 ? HTTP_2_CONNECTIONS_MAX
                         + (int) pool.stream().filter(pooled -> !pooled.http2).count()
                 : HTTP_1_CONNECTIONS_MAX;
-        int callsPerConnection = http2 ? Http2Session.STREAMS_MAX : 1;
-        long wanted = Math.min(
-                Math.ceilDiv(waiting.size(), callsPerConnection),
-                unreachable || version.isInDoubt() ? 1 : connectionsMax);
+        long wanted = Math.min(connections, unreachable || version.isInDoubt() ? 1 : connectionsMax);
         if (dialing >= wanted || pool.size() + dialing >= connectionsMax || nowNs < redialAtNs) {
             return;
         }
@@ -446,6 +461,9 @@ public final class HttpClient implements AutoCloseable {
         }
         writeWaiting();
         grow(nowNs);
+        if (!closed) {
+            growAhead(nowNs);
+        }
     }
 
     /** Calls take the pool's connections in turn, so under any load none would ever close for being idle. */

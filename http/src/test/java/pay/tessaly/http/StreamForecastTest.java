@@ -1,0 +1,52 @@
+package pay.tessaly.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.net.URI;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+class StreamForecastTest {
+    private final StreamForecast forecast = new StreamForecast();
+
+    private int[] shortfalls(int... open) {
+        return IntStream.of(open)
+                .map(calls -> forecast.shortfall(new StreamForecast.Streams(calls, 1000 - calls)))
+                .toArray();
+    }
+
+    @Test
+    void aSteadyRiseIsForeseen() {
+        assertThat(shortfalls(100, 200, 300, 400)).containsExactly(0, 0, 100, 200);
+    }
+
+    @Test
+    void oneBatchOrASteadyLoadNeedsNoMore() {
+        assertThat(shortfalls(0, 900, 900, 910, 890, 905)).containsOnly(0);
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aClientOpensTheNextConnectionWhileTheLastHasRoom() throws Exception {
+        try (var fixture = new Fixture();
+                var counter = new Middlebox(fixture.server.port(), null)) {
+            var client = new HttpClient(fixture.clientLoop, URI.create("http://127.0.0.1:" + counter.port()), null);
+            Request request = Request.get("/never", Headers.NONE);
+            fixture.send(client, Request.get("/", Headers.NONE), 60_000).join();
+            int steps = 90;
+            for (int step = 0; step < steps; step++) {
+                fixture.clientLoop.schedule(
+                        () -> IntStream.range(0, 10).forEach(_ -> client.send(request, 60_000, _ -> {})),
+                        10L * step,
+                        TimeUnit.MILLISECONDS);
+            }
+            while (fixture.handled.get() <= 10 * steps || counter.accepted.get() < 2) {
+                Thread.sleep(10);
+            }
+
+            assertThat(counter.accepted).hasValue(2);
+        }
+    }
+}
