@@ -28,7 +28,6 @@ import pay.tessaly.cli.local.Ports;
 import pay.tessaly.cli.local.Secrets;
 import pay.tessaly.cluster.io.FileDisk;
 import pay.tessaly.cluster.store.Format;
-import pay.tessaly.cluster.store.ShardFiles;
 
 /** Data folders that are shared, foreign, damaged or gone. The last test serves everything from the folder that was damaged. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
@@ -136,8 +135,8 @@ class DamagedDataIT {
         cluster.awaitCurrent(3);
     }
 
-    /** Only a copy leaves a checkpoint that needs the history. A leader that was elected meanwhile sends its log instead. */
-    private void copySecondShardToThirdNode() throws Exception {
+    /** Only a copy leaves a checkpoint that needs the history, and an index. A leader that was elected meanwhile sends its log instead. */
+    private void copyShardsToThirdNode() throws Exception {
         LocalNode node = cluster.node(3);
         Path log = cluster.folder.resolve("n3.log");
         for (int wipe = 0; wipe < MOST_WIPES; wipe++) {
@@ -146,17 +145,18 @@ class DamagedDataIT {
             int logged = Files.readString(log).length();
             node.process().start();
             cluster.awaitCurrent(3);
-            if (Files.readString(log).substring(logged).contains("shard 2 goes from entry 0")) {
+            String since = Files.readString(log).substring(logged);
+            if (since.contains("shard 2 goes from entry 0") && since.contains("shard 3 goes from entry 0")) {
                 return;
             }
         }
-        throw new AssertionError("n3 never copied shard 2");
+        throw new AssertionError("n3 never copied shards 2 and 3");
     }
 
     @Test
     @Order(4)
     void damagedFilesAreNoticedAndRebuilt() throws Exception {
-        copySecondShardToThirdNode();
+        copyShardsToThirdNode();
         LocalNode node = cluster.node(3);
         // What lies before the checkpoints isn't needed, and a bad last write counts as torn.
         Path segment = sellAndFindInLog("needed");
@@ -164,8 +164,9 @@ class DamagedDataIT {
         node.process().kill();
         flipBit(node.data().resolve("shards/1/checkpoint"), -1);
         flipBit(node.data().resolve("shards/2/history"), 30);
-        Path index = Files.createDirectories(node.data().resolve("shards/3/index"));
-        Files.write(index.resolve(ShardFiles.START + "-999999"), new byte[200]);
+        try (Stream<Path> runs = Files.list(node.data().resolve("shards/3/index"))) {
+            flipBit(runs.findFirst().orElseThrow(), -1);
+        }
         flipBit(segment, Files.readString(segment, ISO_8859_1).indexOf("needed"));
         Files.writeString(cluster.folder.resolve("n3.log"), "");
         node.process().start();
