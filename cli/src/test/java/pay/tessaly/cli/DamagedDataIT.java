@@ -163,7 +163,9 @@ class DamagedDataIT {
         sellAndFindInLog("last-write");
         node.process().kill();
         flipBit(node.data().resolve("shards/1/checkpoint"), -1);
-        flipBit(node.data().resolve("shards/2/history"), 30);
+        Path history = node.data().resolve("shards/2/history");
+        byte intact = Files.readAllBytes(history)[30];
+        flipBit(history, 30);
         try (Stream<Path> runs = Files.list(node.data().resolve("shards/3/index"))) {
             flipBit(runs.findFirst().orElseThrow(), -1);
         }
@@ -175,6 +177,8 @@ class DamagedDataIT {
         cluster.awaitLog(3, "shards/2/history is damaged");
         cluster.awaitLog(3, "it is rebuilt from the history");
         cluster.awaitLog(3, "log/" + segment.getFileName() + " is damaged");
+        // A replica is current while it mends old history, and the next test wipes the only peers that have the record.
+        SmallCluster.await("n3 mends its history", () -> Files.readAllBytes(history)[30] == intact);
         cluster.awaitCurrent(3);
     }
 
