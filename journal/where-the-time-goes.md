@@ -36,7 +36,7 @@ Its indexes were meant to be padded, but `tpay age` ran out of memory, so **take
 | 6 × 8, plateau: a shard reactor | 29 | 24 | 12; 1 | 1 | 60 |
 | A front reactor | 20 | 17 | 11; 0 | 1 | 72 |
 
-The first two columns and the others are from different seconds, so a row doesn't add up to 100. The log's thread was in a sync for 25% and 44% of its time.
+The first two columns and the others are from different seconds, so a row doesn't add up to 100. The log's thread was in a sync for 25% and 39% of its time.
 A small server's four cores went to the node (1.9), the tunnel and interrupts (0.7), the host (0.2) and idleness (0.5). We couldn't attribute the rest. The nodes took 227 and 595 µs a checkout.
 
 | Why the last were last | Evidence |
@@ -78,3 +78,17 @@ A run took turns of 6 s with each switch. These are the typical waits of each tu
 ## More machines
 
 **The question.** Does a node's cost for a checkout survive the fan-out of 24 machines of four cores, at 200,000 a second? That is the rate for each node that three of them carry.
+
+**On these machines it doesn't.** Both runs played `sale.json` for 60 s at 800dc427, with 18 machines for the gateway and 14 for the load. The floor wasn't run beside them. [Earlier](floor.md), it too took seconds at this rate.
+
+| Offered; ledger shards | Accepted from second 30 | CPU, µs an offered checkout | Machines that lost over a core of four to their host | Audit |
+| --- | --- | --- | --- | --- |
+| 200,000; the default of 12 | **50%**, and falling | 202 | 4, of which three lost about two | Clean, and all was final within 37 s |
+| 160,000; 24 | About 90%, by one part's counts of each second | 264 | 5 | Not awaited |
+
+- Refusals began at 100,000 to 150,000 a second. From second 30, nearly every node's tunnel took 0.6 cores, which we have never seen it pass by much, and retransmitted. So we think that **packets give out first,** with 23 peers and 32 other machines to talk to.
+- **Two starved machines were in one group of three,** so those shards had no quick majority. Their commits took up to half a second, and three replicas fell behind far enough to need a copy.
+- **One slow ledger shard then stopped every checkout shard,** through the bound on the outbox. In the last 20 s, 39% of refusals said that the ledger was behind. That bound keeps memory flat, so we left it. With 24 ledger shards, at the lower rate, it was never reached.
+- Four nodes had full collections in the first run, while they took checkpoints and copies of shards with long outboxes.
+- The slowness checks moved leaders off a starved machine only now and then. It fails them for a second at a time, and a machine that is merely full must not lose its leaders.
+- Three nodes were profiled from second 46 of the first run, when it got worse. We can't say how much of that the profiler caused.
