@@ -7,10 +7,10 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 
 /**
- * Has one reactor's starting replicas {@linkplain Replay replay} their logs a slice at a time. That takes seconds after a busy sale, and a reactor that did
- * it in one go would keep its peers, its elections and the comparison with the gateway's feed waiting until the end.
+ * Has one reactor's starting replicas {@linkplain Replay replay} their logs a slice at a time. That takes seconds after a busy sale,
+ * and a reactor that did it in one go would keep its peers, its elections and the comparison with the gateway's feed waiting.
  *
- * <p>One replica finishes before the next goes on, and the first shard of each kind comes first, since the others wait for its duties.
+ * <p>One replica finishes before the next goes on. The first ledger shard comes first, since it reads the feed for all.
  */
 final class Replays {
     private record Waiting(Shard shard, BooleanSupplier slice) {}

@@ -143,7 +143,9 @@ public final class ReservedSellers implements Scenario {
     public void inspect() {
         // A dispute may wait for a refund in doubt, and what it then gives back is held for the whole time.
         long seen;
+        long untilMs = time.nowMs() + 120_000;
         do {
+            Violation.unless(time.nowMs() < untilMs, "the sellers' accounts never came to rest");
             seen = countEntries();
             time.passMs(HOLD_MS + 20_000);
         } while (countEntries() > seen);
