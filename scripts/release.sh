@@ -67,12 +67,14 @@ hash curl unzip || fail "a release needs curl and unzip."
 mkdir -p "$out" "$package"/{lib,scripts,examples/shop/src}
 cp "$TPAY_LIB"/*.jar "$package/lib"
 cp "$root"/scripts/{jdk.sh,install-client.sh,drill.sh,finance-drill.sh,rig.sh,calls.mjs,fill.mjs,old-orders.mjs,probe.mjs} "$package/scripts"
-cp -r "$root"/{tpay,workloads,deploy,docs,journal} "$root"/*.md "$package"
+cp -r "$root"/{tpay,workloads,deploy,docs} "$root"/*.md "$package"
 cp "$root/examples/shop/run" "$package/examples/shop"
 cp -r "$root/examples/shop/src/main" "$package/examples/shop/src"
 sed -i -e '/^\.\/test /d' -e 's/# builds, runs/# runs/' \
-  -e 's/^You need Linux, Maven and a JDK 25\(.*\)/You need Linux and Java 25\1 The tests, the simulation and some scripts need the source, which this package leaves out./' \
+  -e 's/^You need Linux, Maven and a JDK 25\(.*\)/You need Linux and Java 25\1 The tests, the simulation, the design journal and some scripts need the source, which this package leaves out./' \
   "$package/README.md"
+# The journal stays with the source, so a link to it keeps only its text.
+find "$package" -name '*.md' -exec sed -i -E 's#\[([^]]*)\]\([./]*journal/[^)]*\)#\1#g' {} +
 copy_licenses
 write_client_pom
 write_openapi

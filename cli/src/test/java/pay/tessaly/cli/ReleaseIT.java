@@ -50,6 +50,7 @@ class ReleaseIT {
                     .forEach(path -> named.add(unpacked.resolve(path.group())));
         }
         assertThat(named).isNotEmpty().filteredOn(Files::notExists).isEmpty();
+        assertThat(unpacked.resolve("journal")).doesNotExist();
         assertThat(unpacked.resolve("openapi.json")).content().contains("\"/v1/checkouts/{id}\"");
     }
 
