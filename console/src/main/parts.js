@@ -10,7 +10,7 @@ import { icon } from "./icons.js";
 /** @type {Record<Tone, string>} The API's states, by how they are shown. */
 const STATES = {
   good: "completed captured succeeded paid healthy balanced current active resolved serving",
-  warn: "held degraded unknown open compensating returned catching_up waiting_for_peers loading",
+  warn: "held degraded unknown open compensating returned catching_up short waiting_for_peers loading",
   bad: "declined failed failed_later down no_leader unbalanced halted",
   busy: "pending requires_action requires_payment_method capturing authorized running canceling draining moving",
   plain: "",

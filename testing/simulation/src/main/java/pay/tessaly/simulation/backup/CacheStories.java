@@ -238,8 +238,9 @@ public final class CacheStories implements Scenario {
         time.passMs(30_000);
     }
 
+    /** Within a roomy budget the last two log segments' worth of history stay unsealed, so it must be longer than that. */
     private void outlineAll() {
-        orders.sellNew(100);
+        orders.sellNew(250);
         archive.keepLocal(ROOMY_BUDGET_BYTES);
         time.passMs(ROUNDS_MS);
         for (Machine machine : world.machines()) {
