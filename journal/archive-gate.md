@@ -48,8 +48,19 @@ of 0.6.0 was stopped by the runner's time limit. The two changes weren't measure
 | 0.6.0 | 41.1; 41.6 | 64; 55 |
 | 448625ad | 28.5; 28.9; 28.9 | 46; 42; 43 |
 
-The aim was 15 ms at p50, so this is a miss. Each of the three waits takes 6 to 8 ms, and all else about 7. Left to try: the 5 ms between two objects of a
-folder, which the single round now makes needless, and the two syncs of each write.
+The aim was 15 ms at p50, so this is a miss. Each of the three waits takes 6 to 8 ms, and all else about 7.
+
+**The gap between two objects** of a folder was 5 ms, and is now 2 for mirrored ones. In the simulation, at 1,000 a second, the archive then adds this much to the median, in ms:
+
+| A write takes | 0.5 ms | 1 | 2 | 4 |
+| --- | --- | --- | --- | --- |
+| A gap of 5 ms | 9.2 | 11.0 | 13.7 | 18.9 |
+| **2 ms** | 4.7 | 5.6 | 8.8 | 17.9 |
+| 1 ms | 2.8 | 4.5 | 8.8 | 17.9 |
+
+A quick folder gets twice the objects for that, and a restore reads them all, so the gap didn't go lower. Real processes haven't been timed with it, and the aim is probably still missed.
+What remains is four and a half writes: for each of three waits, half of the one under way and then its own. A write syncs a new file and then its folder, which took 3 to 13 ms on a busy ext4 disk.
+A head that is overwritten in place would need one sync and no commit of the file system's journal. It would need a format that survives a torn write, and wasn't built.
 
 ## A store that is down
 
@@ -95,7 +106,7 @@ If the store still takes longer for a segment than the shard takes to fill one, 
 | --- | --- | --- |
 | `history/SHARD/` | The shard's history, in segments of 4 MiB | For good |
 | `epochs/N/base/SHARD/` | Its state, from the start of each leader's term and about every five minutes | Until 10 to 20 minutes after the next |
-| `epochs/N/log/` | What one node's leaders have committed, at most every 5 ms to a folder, and every 50 ms to a bucket | While a base needs it |
+| `epochs/N/log/` | What one node's leaders have committed, at most every 2 ms to a folder, or 5 if nobody waits, and every 50 ms to a bucket | While a base needs it |
 | `epochs/N/placement/` | The members, shards and settings | Like a base |
 | `epochs/N/head/` | [How far each node has come](bugs/archive-tail-loss-is-unseen.md) | While the epoch lasts |
 | `epochs/N/cut/` | The cuts of a trailing archive | Like a base |

@@ -43,6 +43,9 @@ final class LogUploader {
 
     private static final long FOLDER_INTERVAL_MS = 5;
 
+    /** A checkout waits for three objects in a row. Mirrored ones go one at a time, so only a quick folder gets more for this. */
+    private static final long MIRRORED_FOLDER_INTERVAL_MS = 2;
+
     /** In a synchronous archive, an entry that nobody waits for may wait this long for one that somebody does. */
     private static final long UNHURRIED_MS = 500;
 
@@ -89,7 +92,7 @@ final class LogUploader {
     private final Loop loop;
     private final StoreCalls calls;
     private final Names.Epoch epoch;
-    private final long intervalMs;
+    private final boolean isBucket;
     private final long maxHeldBytes;
     private final long run;
     private final Supplier<Mode> mode;
@@ -118,7 +121,7 @@ final class LogUploader {
                 loop, calls, epoch, run, () -> objectOf(uploads.isEmpty() ? List.of() : uploads.getFirst().mirrored));
         maxHeldBytes = MAX_HELD_SEGMENTS * setting.segmentBytes();
         String url = setting.url();
-        intervalMs = url.contains("://") && !url.startsWith("file:") ? BUCKET_INTERVAL_MS : FOLDER_INTERVAL_MS;
+        isBucket = url.contains("://") && !url.startsWith("file:");
     }
 
     /** On any reactor. Entries that it hands over from now on are in this object, or in later ones. */
@@ -218,7 +221,8 @@ final class LogUploader {
             return;
         }
         boolean isUnhurried = mayWait && !isHurried && now != Mode.TRAILING;
-        long dueMs = Math.max(lastWriteMs + intervalMs, isUnhurried ? queuedSinceMs + UNHURRIED_MS : Long.MIN_VALUE);
+        long dueMs =
+                Math.max(lastWriteMs + intervalMs(now), isUnhurried ? queuedSinceMs + UNHURRIED_MS : Long.MIN_VALUE);
         if (loop.nowMs() >= dueMs) {
             start(now == Mode.MIRRORED && uploads.isEmpty());
             startIfDue();
@@ -231,6 +235,13 @@ final class LogUploader {
                 }
             });
         }
+    }
+
+    private long intervalMs(Mode now) {
+        if (isBucket) {
+            return BUCKET_INTERVAL_MS;
+        }
+        return now == Mode.MIRRORED ? MIRRORED_FOLDER_INTERVAL_MS : FOLDER_INTERVAL_MS;
     }
 
     private void start(boolean isMirrored) {

@@ -57,8 +57,10 @@ final class LogWatch {
         });
     }
 
+    /** A look ends with its page. A pause there would leave it ever further behind a busy log. */
     private void goOnFrom(long number) {
+        boolean isNewPage = number > from && number % LogObject.PAGE_OBJECTS == 0;
         from = number;
-        dueMs = loop.nowMs() + PAUSE_MS;
+        dueMs = loop.nowMs() + (isNewPage ? 0 : PAUSE_MS);
     }
 }
