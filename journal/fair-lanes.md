@@ -1,34 +1,76 @@
-# Rebuilding the gateway's budget on fair lanes (not built)
+# The gateway's budget on fair lanes
 
-**Problem.** [The budget](gateway-budget.md) combines five limits in `GatewayBudget.room`, and several detectors feed them. Each was added for one
-late payment, and nobody can say what they do together. This entry is the plan for a simpler one. Only its first piece, `RunLane`, exists.
+**Problem.** [The budget](gateway-budget.md) combined five limits, with token buckets for shares, ranks, and a detector of slow lanes. Each was added for one
+late payment, and nobody could say what they did together. A first burst still ended late at a slow service, and stuck refunds kept others out for 30 s.
 
-**The design.**
+**Decision.** Fair lanes and two rules replace them. The old design is 6a1c7fd1, and the new one came with 19577364.
 
-1. Each kind of work has a lane with a weight, and a fair queue serves the lanes. It replaces the deadlines of `CallQueue` and the shares' token buckets.
-2. **The queue rule** refuses work whose lane's queue is longer than its patience.
-3. **The window rule** refuses work whose lane owes more calls than the gateway has lately served. A stated rate, or else a constant, is its floor.
-4. One `RateController` finds a rate that is unknown or falling, since the 60 s are promised without a declared one.
+1. Each kind of call has a lane with a weight, and a start-time fair queue serves the lanes (`CallQueue`). An authorization's turn costs all its checkout's calls.
+2. **The queue rule** refuses work whose lane has more queued than its fair part of the rate sends within its patience.
+3. **The window rule** refuses work whose lane has more in line than the gateway serves in 7.5 s. Its floor is 21 calls, or more under a stated rate.
+4. A call is in line for as long as its lane moves (`CallPlaces`, `Lane`). A lane that serves nothing for 6 s is out or stuck, and its calls give up their places.
+5. `RateController` still finds a rate that is unknown or falling, for the whole gateway and for each service.
 
-`CrowdTrial`, `PaceTrial`, the controllers of single lanes, the runs' slow start and the paces of `GatewayBacklog` would go. The owner's rounds and `PendingWrites` stay.
+## Both designs on the same workloads
 
-**What a prototype showed.** A model-run prototype on 0.6.0, with no controller for single lanes, passed 58 of 82 admission cases where 0.6.0 passed 75.
-Thirteen of its failures had a limit that nobody declared, and five expected work to be accepted at a stuck or slow gateway. It took a lock for every
-checkout, and never ran at full rate. So the hard part is the undeclared limit on one kind of call, and no test of that may be loosened.
+All in the simulation. The first row is `InsistentBurstTest`, `RefusedTransfersTest` and the refunds of `StuckPaymentsTest`, with the world's seed set to 1 to 6.
 
-**What `RunLane` has taught.** It is the window rule for one lane.
+| | Old | Fair lanes |
+| --- | --- | --- |
+| Those 34 cases: runs that failed, of 204 | 14 | 1, [since mended](#what-failed-on-the-way) |
+| Of those, a burst at one call in two seconds | All 12, with 8 to 39 late | None |
+| 45 refunds get stuck amid a flow of 180 others: seeds in which over 18 were refused | 3 of 6, with 106 to 108 | None |
+| Eleven suites of `AdmissionSuites` and `waiting-crowd`, seeds 5001 to 5005 | None of 60 failed | None of 60 |
+| `brownout`: capacity used, and calls refused | 100 to 101%; 4.5 to 5.6% | 98 to 101%; 4.3 to 5.9% |
+| `payout-run`: spare calls taken, and calls refused | 98 to 104%; 3.2 to 4.6% | 96 to 105%; 3.7 to 4.8% |
+| `capture-burst`: calls refused | 3.7 to 4.8% | 3.5 to 6.5% |
+| `pending-payouts`: calls refused | 2.3 to 7.4% | **10.6 to 12.1%** |
+| 1,000 nodes at 100 calls a second, half of which die: seeds that missed a limit | 2 of 5 | 2 of 8 |
 
-- A call must keep its place past its timeout, or an adapter's queue grows without bound.
-- An empty search doesn't show that a copy has left that queue. Only the operation, or an answer to a copy, does.
-- An answer of `pending` must count as served, or a slow bank shuts the lane.
-- A window of the pace times the answers' time feeds on the queue that it causes. That time needs a cap.
-- A gateway that answers nothing has no queue that moves. With the window alone, a run stopped at 30 payouts a node, and `LostScheduleTest` failed.
-  The rule for outages had to stay beside it. The prototype's five refusals are likely the same.
+The suites' rows are from before the work on slow services, which those suites hardly meet. We didn't trace the loss in `pending-payouts`. Pending payouts
+now show a pace, so they are accepted sooner, and their polls may fall together.
 
-**An order of work.**
+**It isn't smaller.** The package grew from 2,799 lines to about 2,900, and the scheduler with `CallPlaces` from 524 to 637. The prototype was short because it
+dropped the undeclared limits, and passed 58 of 82 cases. What had to stay:
 
-1. `CallCounts` and `Lease` go between nodes with one cell for each `Priority`, and no length. A new lane needs a feature level, and the old form for as long as 0.6 may be a peer.
-2. Swap `CallQueue` for the fair queue alone. `GatewayBudgetTest` pins its order.
-3. Move refunds, payouts, voids and captures of holds to the window rule one at a time, with `InsistentBurstTest` and `StuckPaymentsTest`. Two cases of the first are expected to fail today, and may then pass.
-4. Keep the flag that lets a checkout pass without a lock while the gateway is well.
-5. Compare both designs on the suites of `AdmissionSuites`, on `waiting-crowd`, and on the brownout at 25,000 a second.
+| Piece | Why |
+| --- | --- |
+| `CrowdTrial` and the watch for bursts | A crowd that gathers below an unknown limit shows it in no other way |
+| A controller for each service | A crowd's trial reads its limit from the polls', and a limit on refunds alone needs a pace. It is the same class |
+| A run's slow start (`RunStart`) | A window bounds how many calls are open, and not how fast they leave |
+| The backlog of an outage | A gateway that answers nothing has no line that moves |
+
+None of the four was switched off again here. The reasons are those of their own entries and tests.
+
+## What failed on the way
+
+| Version | What happened | Change |
+| --- | --- | --- |
+| Any served call shows a pace | Polls find an adapter's queued refunds in lumps. Each lump widened the window, and 105 were late | Only an answer to a copy counts, and one call is no pace |
+| A refused call pauses in proportion to its distance from the oldest | Younger calls still won turns, and 1 to 6 of 100 were late in 4 seeds of 6 | In a line of over 15 s, only the cluster's oldest ask at all (`Turn`) |
+| The oldest is the one that was refused in the last round | It missed rounds, and the others took their turns early | Each reactor keeps its refused calls, and reports the oldest in every round |
+| New calls wait for their turn too | The service stood idle more often, and 9 seeds of 10 failed | Only refused calls wait |
+| The oldest hardly pauses | It still asked once in 3 s, since the spread of a flood caught it | It is exempt: 10 seeds of 12 passed |
+| An empty look-up frees a capture's place | Inherited captures lost their turns at a hand-over | It frees none: 20 seeds of 20 |
+| A pending look-up holds a place only after a 409 | A node that had seen no 409 freed its places, and 12 were late | It holds one until a later call is answered |
+| Stuck calls give up their places at their next refusal | They waited 5 s for that in the lane's own queue, with new refunds behind them | The lane writes them off at once, and new calls go first |
+| Only calls within 0.5 or 1 s of the oldest hurry | A service of 8 a second that allows no bursts gave 6.3, and 3 seeds of 12 missed their time | 2 s: none of 8. Such a service gets more refused requests |
+| The controller as it was | On 1,000 nodes, two cuts that only seemed vain lifted a real limit, and 21% were refused | A cut counts as having worked once the strays that it implies stay away |
+| A cut is a test only if the nodes kept to it | That seed failed as before, and strays held a small shop back in 18 starts of 300 | Dropped |
+
+## Costs
+
+- A node takes 7 calls of a kind on trust, where it took 11, and a cluster of one node 7 where it took 33.
+- A run keeps its weight in an overloaded sale, about 7% of the turns. It used to get none.
+- Release 0.6 reads the same rounds, and the new signs follow its last field. While a node of 0.7 is the owner, nodes of 0.6 hear of no slow lane.
+
+## An hour's brownout
+
+`LongBrownoutTest` has the brief's weather for an hour, at 5 checkouts a second. In one run 60% were accepted, open checkouts and calls together
+stayed between 42 and 80 in each minute that we looked at, and all was final 60 s after the heal. It counts open work and not bytes.
+
+## What can't be mended here
+
+The other late payments in the known defects come from a fault that is still going on. [Passed shoppers](bugs/passed-shoppers-wait-minutes.md) need more calls than the fallen rate allows in a minute.
+[A repeat](bugs/repeat-gets-429.md) can't be told from a new order without the shard that is overloaded. A payout that names no gateway must hear from every ledger shard, since the silent one may have the
+bank transfer that emptied a gateway (`GatewayFundsTest.aShardThatIsSilentDoesNotCountAsEmpty`).

@@ -3,6 +3,8 @@
 **Problem.** [Each node guessed alone](gateway-capacity.md) at a limit that all share, and couldn't tell its peers' excess from stray refusals. Five detectors had grown to correct each other,
 and nine bugs of late or refused payments stayed open. Of 300 seeds, `waiting-crowd` failed 24, `payout-run` 9, `pending-payouts` 7 and `capture-burst` 5. The missing fact was what the other nodes send.
 
+The owner and its lease are still as told here. The queue and the rules of admission have since been [rebuilt on fair lanes](fair-lanes.md).
+
 **Decision.** One owner sums all nodes' counts, runs the only controller, and tells all the same lease: the rates and the totals. Each node works its share out from its own part of those totals, so
 a lease has the same size for 3 nodes and for 1,000. Shares follow demand, which makes the nodes' queues act as one. [The manual](../docs/operating/overload.md) has the behaviour, and 7d947643 the old code.
 
@@ -88,22 +90,3 @@ After that, seeds 4001 to 4040 of `payout-run`, `pending-payouts`, `waiting-crow
 - **More nodes than calls a second.** While such a rate is used up, [calls wait for the owner](bugs/many-nodes-overrun-small-gateway.md).
 - **Reads of the feed** count [only against a declared rate](bugs/declared-rate-is-exceeded.md).
 - **Under a declared rate every call takes the node's lock and queue.** That wasn't timed.
-
-## What is admitted
-
-Work is admitted if its calls, behind those that are owed already, can leave within a quarter of its `timeout_s`, and within 15 s. Otherwise it gets 429.
-When the budget is short, the less urgent work is refused first:
-
-| Work | Is refused or paused when the queue is | But still gets |
-| --- | --- | --- |
-| A payout run | 0.5 s long | |
-| The expiry of holds | 0.5 s | 10% of the rate |
-| The capture of a hold | 1 s, not counting voids, refunds and payouts | 25% |
-| A cancel, a refund or a payout | 2 s | 10% each |
-| A checkout | 2 s, counting only checkouts that are still to be authorized, and reads that someone waits for | |
-| An order that allows 3-D Secure | The same, or 30 s if all waiting shoppers passed at once, or half its `timeout_s` | 5%, however many wait |
-
-Captures leave first, then authorizations, then voids, refunds and payouts. None is overtaken for more than 5 s. Polls of pending operations get from 5% to a quarter of the rate, and those of payouts up to another quarter.
-
-Where no rate is known, the same rule uses the pace that the gateway has shown. So all work but checkouts starts slowly, from [33 open calls](bugs/burst-of-refunds-ends-late.md), and a slow refund or payout service
-gets only as much as it has lately been settling. While calls go unanswered, the backlog is kept to 12 s of the best recent pace.

@@ -33,6 +33,18 @@ more look-up of the checkout and keeps one small record for it; that cost wasn't
 takes 34 ms and is waited for 1.3, and the outbox takes 3. One round trip could go if the client's node learned of the last commit from its own replica,
 since with three replicas a follower that has the entry and the leader's word that it is durable is part of a majority. That wasn't built.
 
+**The outbox's window was the one place after all.** It hardly shows in a mean, so we had missed it. Some twenty commits come before a batch is answered, and six ledger shards had a window of 4 each.
+It is now four times as wide while the shard's rounds overlap, which they do only far apart and with CPU to spare. In the simulation, with six ledger shards, in ms added at p50 / p99:
+
+| | Seed 1 | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| Before | 200 / 230 | 197 / 227 | 213 / 248 | 207 / 240 |
+| **The wider window** | 197 / 204 | 194 / 201 | 209 / 247 | 203 / 218 |
+| Twice as wide again, and rounds 2 ms apart in place of 3 | 195 / 202 | 193 / 198 | 208 / 274 | 201 / 219 |
+| The wider window, and rounds 1 ms apart | 194 / 221 | 191 / 241 | 210 / 280 | 199 / 227 |
+
+Closer rounds probably lose since the simulation's packets then overtake each other. On wires that keep their order, at 500 a second, the window took p99 from 231 to 204 ms. Real processes haven't been timed with it.
+
 ## Early captures
 
 The rules are beside the code, in `EarlyCaptures`. Choices:

@@ -1,6 +1,6 @@
 # burst-of-captures-ends-late
 
-**Found by** a model-run test of [the slow start](burst-of-refunds-outruns-the-first-36.md). It is **fixed, unless the gateway takes one capture a second or fewer.**
+**Found by** a model-run test of [the slow start](burst-of-refunds-outruns-the-first-36.md). It is **fixed** down to one capture in two seconds.
 
 **How it showed.** A gateway took any number of authorizations, and two captures a second. The captures of 200 holds were all accepted at once, and 89 ended over a minute later.
 
@@ -23,8 +23,9 @@ The third row gained little, because the whole limit doubles as after an outage,
 That left a silent gateway only 33 new captures in 2 s, and the suite `inherited-queue` failed. So in an outage, where no capture can show a pace, that of any calls stands in again.
 With that, and [the other nodes' word](queued-refunds-outrun-the-slow-start.md) that the lane isn't out, ten seeds had none late at five or two a second. At one a second, two of them had 1 and 6 late. At one in two seconds, all had 7 to 39.
 
-**What is left.** Such a service counts as slow only after about 9 s. The first 33 captures or more are open by then, and refused ones don't come back in order.
+Such a service counted as slow only after about 9 s. The first 33 captures or more were open by then, and refused ones didn't come back in order.
 
-**Cost.** A burst of captures at a node that has lately made none starts at the cluster's 33, and the rest wait up to 2.5 s or get 429.
+**The second fix.** On [fair lanes](../fair-lanes.md) the first window is 21, and the cluster's oldest goes first. At one in two seconds, none was late in 20 seeds.
+A slower service [still makes some late](queued-refunds-outrun-the-slow-start.md).
 
-**Tests.** `InsistentBurstTest.capturesEndInTimeAtAGatewayThatLimitsOnlyThem`. `evenIfItTakesOneCaptureInTwoSeconds` is expected to fail.
+**Tests.** `InsistentBurstTest.capturesEndInTimeAtAGatewayThatLimitsOnlyThem`.

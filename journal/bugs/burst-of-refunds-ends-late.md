@@ -13,7 +13,7 @@
 **A burst before any answer.** A node accepted 225 refunds from a gateway that had shown no limit, and at one a second 140 of 200 ended late. Now the cluster opens 33 calls of a kind until that kind has shown a pace, and
 each success makes room for about seven more. That holds for payouts, cancels and captures too. The small window alone took 13 of 200 refunds at a healthy gateway. So the asked node keeps the unsaved request for up to 2.5 s, and asks again: all 200 are then taken.
 
-How places are counted has [a history of its own](burst-of-refunds-outruns-the-first-36.md).
+The 33 have since [become 21](../fair-lanes.md). How places are counted has [a history of its own](burst-of-refunds-outruns-the-first-36.md).
 The cost is refusals where hundreds come at once, at a gateway whose answers take over a second. A service that takes fewer than 33 calls in a minute can still make the first ones late: nothing shows that before a call has been accepted.
 
 So did a gateway that took only two or three requests a second in all, and queued the rest: 20 of 32 were late at two a second, and none at five. We blamed the look-ups of calls that had timed out in that queue.

@@ -22,10 +22,12 @@ And a lane that has such a call isn't out, so no further window opens. Nor is on
 
 We first opened no further window unless the lane was refusing calls. But a gateway that had gone silent then got only 33 calls for each timeout, so most of an outage's backlog was refused.
 
-**What is left.** One seed of ten had 4 of 82 late at one a second. A slower queue can't end even the first 33 in time, and nothing shows it before they are accepted.
+One seed of ten still had 4 of 82 late at one a second. On [fair lanes](../fair-lanes.md) the first window is 21, and none was late in six seeds at one in two seconds.
+
+**What is left.** A slower queue can't end even the first 21 in time, and nothing shows it before they are accepted. Any first window has such a pace.
 
 Counting every young pending refund wasn't built. A gateway whose refunds all stay pending for hours would then get 33 a minute.
 
 **Cost.** More refunds and payouts get 429 while many of them run for long.
 
-**Tests.** `InsistentBurstTest.refundsEndInTimeAtAnAdapterThatQueuesThemAndShowsThemAsPending`, and `StuckPaymentsTest.andAtAnAdapterThatSaysTheyAreStillRunningUntilTheirTurn`. `InsistentBurstTest.orOneRefund`, at one in two seconds, is expected to fail.
+**Tests.** `InsistentBurstTest.refundsEndInTimeAtAnAdapterThatQueuesThemAndShowsThemAsPending`, and `StuckPaymentsTest.andAtAnAdapterThatSaysTheyAreStillRunningUntilTheirTurn`. `InsistentBurstTest.evenIfItTakesOneRefundInFiveSeconds` is expected to fail.

@@ -6,7 +6,7 @@
 
 **Cause.** Both count the same lane's open calls. The run may have 30 on a node, and a single payout only the node's part of [the first 33](burst-of-refunds-ends-late.md). Pending payouts show no pace, so that never grows.
 
-**Fix.** Runs have a window of their own (`RunLane`), and an answer of `pending` shows a pace there. The counts that nodes exchange keep their form,
+**Fix.** Runs have [a lane of their own](../fair-lanes.md), and an answer of `pending` shows a pace there. The counts that nodes exchange keep their form,
 so the lane needs no feature level. On real processes all 50 single payouts were then accepted.
 
 **Test.** `InsistentBurstTest.singlePayoutsKeepAShareBesideARunAtSuchABank`.

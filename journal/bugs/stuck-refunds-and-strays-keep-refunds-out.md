@@ -10,6 +10,9 @@ And at a node without checkouts, the stuck calls' refusals brought a rate limit,
 **Fix.** A service is slow only if it refuses 1.5 requests for each call that it takes. A call's first refusal counts at once and the rest only once it is taken, so a stuck one counts once.
 From its fifth request on, a call's refusals lower no limit while the service takes new calls.
 
-**Cost.** A burst of calls that are all stuck still looks like a slow service, and can keep others out for 5 s, or for 30 s if a stray comes in the same seconds.
+That left a burst of calls that are all stuck looking like a slow service, which kept others out for 30 s if a stray came in the same seconds.
+On [fair lanes](../fair-lanes.md) nothing is judged slow. The stuck calls give up their places once the lane has served nothing for 6 s.
 
-**Test.** `StuckPaymentsTest.refundsThatAreAlwaysRefusedKeepNoOthersOutAmongStrays`.
+**Cost.** Other refunds can get 429 in those seconds.
+
+**Test.** `StuckPaymentsTest.refundsThatAreAlwaysRefusedKeepNoOthersOutAmongStrays` and `aBurstOfThemKeepsAFlowOfOthersOutOnlyUntilTheLaneStandsStill`.
