@@ -86,8 +86,7 @@ public final class Tick {
         boolean gathers = goesOn && lateMs < PERIOD_MS;
         runAll(answers);
         // A task, so that the answers are sent first. They acknowledge the requests that wait in the same sockets,
-        // where reading
-        // those would send a segment for that alone.
+        // where reading those would send a segment for that alone.
         loop.execute(() -> read(nextMs, goesOn, gathers));
     }
 

@@ -7,7 +7,6 @@ import pay.tessaly.base.Encoder;
 final class CellWriter extends AbstractBaseCsvCallbackHandler<Cells> {
     private final Encoder out;
     private int start;
-    private int count;
     private boolean hasQuotes;
 
     CellWriter(Encoder out) {
@@ -22,18 +21,16 @@ final class CellWriter extends AbstractBaseCsvCallbackHandler<Cells> {
     @Override
     protected void handleBegin(long line) {
         start = out.size();
-        count = 0;
     }
 
     @Override
     protected void handleField(int index, char[] chars, int offset, int length, boolean isQuoted) {
         hasQuotes |= isQuoted;
-        count++;
         out.text(chars, offset, length);
     }
 
     @Override
     protected Cells buildRecord() {
-        return new Cells(out.array(), start, out.size(), count);
+        return new Cells(out.array(), start, out.size());
     }
 }

@@ -15,10 +15,8 @@ public final class Cells {
     private final byte[] bytes;
     private final int start;
     private final int end;
-    private final int count;
 
-    Cells(byte[] bytes, int start, int end, int count) {
-        this.count = count;
+    Cells(byte[] bytes, int start, int end) {
         this.bytes = bytes;
         this.start = start;
         this.end = end;
@@ -27,7 +25,7 @@ public final class Cells {
     static Cells of(List<String> texts) {
         Encoder out = new Encoder();
         texts.forEach(out::text);
-        return new Cells(out.array(), 0, out.size(), texts.size());
+        return new Cells(out.array(), 0, out.size());
     }
 
     /** It has a text for each cell. */
@@ -36,6 +34,10 @@ public final class Cells {
     }
 
     int count() {
+        int count = 0;
+        for (Decoder in = read(); in.remaining() > 0; in.skipText()) {
+            count++;
+        }
         return count;
     }
 

@@ -39,7 +39,6 @@ public record FeedPage(int columns, List<Cells> records, boolean isWhole, boolea
         Encoder cells = new Encoder(csv.length + Long.BYTES);
         CellWriter writer = new CellWriter(cells);
         IntArrayList ends = new IntArrayList();
-        IntArrayList counts = new IntArrayList();
         int columns = 0;
         boolean isWhole = true;
         try {
@@ -54,23 +53,21 @@ public record FeedPage(int columns, List<Cells> records, boolean isWhole, boolea
                 if (!reader.hasNext()) {
                     break;
                 }
-                Cells record = reader.next();
-                counts.add(record.count());
-                isWhole = record.hasSeq(afterSeq + ends.size());
+                isWhole = reader.next().hasSeq(afterSeq + ends.size());
             } while (isWhole);
         } catch (CsvParseException _) {
             isWhole = false;
         }
         return columns == 0
                 ? NO_FEED
-                : new FeedPage(columns, between(ends, counts, cells.array()), isWhole, isWhole && !writer.hasQuotes());
+                : new FeedPage(columns, between(ends, cells.array()), isWhole, isWhole && !writer.hasQuotes());
     }
 
-    private static List<Cells> between(IntArrayList ends, IntArrayList counts, byte[] cells) {
+    private static List<Cells> between(IntArrayList ends, byte[] cells) {
         return new AbstractList<>() {
             @Override
             public Cells get(int index) {
-                return new Cells(cells, ends.getInt(index), ends.getInt(index + 1), counts.getInt(index));
+                return new Cells(cells, ends.getInt(index), ends.getInt(index + 1));
             }
 
             @Override

@@ -32,8 +32,6 @@ public interface Settlements {
         private final long seq;
         private final Movement.Type type;
         private final long fingerprint;
-        private final String currency;
-        private final long amount;
         private final byte[] form;
         private final int referenceAt;
         private final int size;
@@ -42,7 +40,7 @@ public interface Settlements {
         Row(long seq, Text id, Movement.Type type, String currency, long amount, Text parent, Text reference) {
             Encoder start = new Encoder(USUAL_OTHER_BYTES + id.length() + parent.length() + reference.length());
             Movement.write(id, type, currency, amount, parent, start.number(seq));
-            this(seq, type, currency, amount, Movement.fingerprint(id, type, currency, amount), start, reference);
+            this(seq, type, Movement.fingerprint(id, type, currency, amount), start, reference);
         }
 
         public Row(long seq, Movement movement, String reference, boolean isOfForeignType, GatewayNumber gateway) {
@@ -54,26 +52,10 @@ public interface Settlements {
                         .end();
             }
             movement.write(start.number(seq));
-            this(
-                    seq,
-                    movement.type(),
-                    movement.currency(),
-                    movement.amount(),
-                    movement.fingerprint(),
-                    start,
-                    Text.of(reference));
+            this(seq, movement.type(), movement.fingerprint(), start, Text.of(reference));
         }
 
-        private Row(
-                long seq,
-                Movement.Type type,
-                String currency,
-                long amount,
-                long fingerprint,
-                Encoder start,
-                Text reference) {
-            this.currency = currency;
-            this.amount = amount;
+        private Row(long seq, Movement.Type type, long fingerprint, Encoder start, Text reference) {
             this.seq = seq;
             this.type = type;
             this.fingerprint = fingerprint;
@@ -116,7 +98,7 @@ public interface Settlements {
         }
 
         public void addNetTo(Sums sums) {
-            sums.add(currency, type.net(amount));
+            Movement.addNet(movementIn(formFrom(0)), sums);
         }
 
         public String reference() {
