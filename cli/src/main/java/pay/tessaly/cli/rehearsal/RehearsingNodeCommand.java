@@ -5,6 +5,7 @@ import java.lang.management.ManagementFactory;
 import java.util.List;
 import pay.tessaly.cli.local.LocalCluster;
 import pay.tessaly.cluster.Node;
+import pay.tessaly.cluster.io.Scheduling;
 import pay.tessaly.cluster.replica.WarmUp;
 import pay.tessaly.node.NodeCommand;
 import picocli.CommandLine.Command;
@@ -33,9 +34,11 @@ public final class RehearsingNodeCommand extends NodeCommand {
         Thread.ofPlatform().name(THREAD).daemon().start(() -> {
             try {
                 var room = new SpareRoom();
-                Rehearsal.play(
+                if (Rehearsal.play(
                         Rehearsal.CHECKOUTS,
-                        () -> warmUp.isUnderWay() ? room.whyNot() : "this node leads real payments");
+                        () -> warmUp.isUnderWay() ? room.whyNot() : "this node leads real payments")) {
+                    Scheduling.lowerOptimizerOnceRehearsed();
+                }
             } finally {
                 warmUp.end();
             }

@@ -40,6 +40,9 @@ public final class Scheduling {
     /** A quarter of a core that a reactor keeps busy. */
     private static final int JVM_NICE = 5;
 
+    /** A seventieth of one. */
+    private static final int LOWEST_NICE = 19;
+
     /** A node that starts under load can't keep up until it is compiled, which takes this long on half a core. */
     private static final long WARM_UP_S = 30;
 
@@ -64,6 +67,8 @@ public final class Scheduling {
     private static final long FLAGS_OFFSET = 8;
     private static final long SLICE_OFFSET = 24;
     private static final long NOT_INHERITED = 1;
+
+    private static boolean isRehearsed;
 
     private Scheduling() {}
 
@@ -102,12 +107,29 @@ public final class Scheduling {
         }
     }
 
-    private static void lowerJvmThreads() {
+    /**
+     * After a whole rehearsal, the optimizing compiler still takes a tenth of a full core for minutes, mostly on code that runs too seldom
+     * to repay that. From now on it gets little more than idle time. It takes the hottest methods first.
+     */
+    public static synchronized void lowerOptimizerOnceRehearsed() {
+        isRehearsed = true;
+        if (NO_SPARE_CORE) {
+            lowerJvmThreads();
+        }
+    }
+
+    private static synchronized void lowerJvmThreads() {
         FunctionDescriptor setPriority = FunctionDescriptor.ofVoid(JAVA_INT, JAVA_INT, JAVA_INT);
         Map<Integer, String> threads = threads();
-        for (String name : List.of(" CompilerThre", "G1 Conc#")) {
-            named(name, threads).forEach(id -> Libc.call("setpriority", setPriority, PRIO_PROCESS, id, JVM_NICE));
-        }
+        Map.of(
+                        "C1 CompilerThre",
+                        JVM_NICE,
+                        "C2 CompilerThre",
+                        isRehearsed ? LOWEST_NICE : JVM_NICE,
+                        "G1 Conc#",
+                        JVM_NICE)
+                .forEach((name, nice) -> named(name, threads)
+                        .forEach(id -> Libc.call("setpriority", setPriority, PRIO_PROCESS, id, nice)));
     }
 
     /**
