@@ -215,6 +215,34 @@ After the run, `five` gained the step in which three nodes commit alone and the 
 | `Shoppers`, `Model`, `FinanceIT`, `Fence` | As strict. With three replicas `Model` demands the same two live peers |
 | `early-resend`, `RetiredCallbackSecretTest`, `FailingRelay`, `FailingNodeIT`, `BrokenBounds` | Stricter |
 
+## Before 0.7.0
+
+A model that had written none of the product played an operator on three real nodes, and read the tests that had changed after a failure.
+
+| Tried | Result |
+| --- | --- |
+| All folders put back with `cp -a`, with `tar`, or copied over the live ones | The shards halted, and no hold read 404. With the originals back, all could be read |
+| Two nodes' folders swapped | Both nodes refused to start |
+| A folder returns after an empty one has held its place, and then `start-without` | The shards halted |
+| The same after its own copy has held its place | **Twelve confirmed holds read 404.** [Fixed](bugs/original-returns-after-its-copy.md) |
+| `init` over a lost cluster, beside a feed that is broken in one of 14 ways | Eleven were refused, and **a row that was cut short founded a cluster.** [Fixed](bugs/init-over-lost-cluster-charges-twice.md). That one and the last two were then refused |
+| A budget of 1 MB, while old orders are read, refunded, released and charged back. Nodes were killed, frozen, cut off, wiped, drained and damaged, either store was emptied, and both went down. Then came a split, a take-over and a backup's restore | Nothing broke in four runs, two of which began on 0.6.0 with evicted history. Nor did it in one with no archive. Balances, the journal, statements and events were compared with the gateway's record |
+
+| Changed test | Verdict |
+| --- | --- |
+| `UnknownTransfers` | Was looser: it excused every reversal, every changed body, and every call after a restore. It now excuses only the reversal of a whole capture, and a key that a lost cluster sent |
+| `Subscribers` | Was looser: it ignored the audit record of every setting. Those must now arrive, and earlier events must not. They stay optional for a webhook that an earlier release added |
+| `Fence`, `StoreOutage` | Were looser, since they judge a call where it starts. `Fence` now also demands that it leaves within the second that the proofs allow |
+| `LegModel` | Was looser after any moved chargeback. It now excuses one only where late facts race with refunds |
+| `AuditTest`, `ArchiveDrillTest` | Were looser. The first again bounds every saved checkout, and the second fails if it has spoiled no log object |
+| `DamagedDataIT` | It again damages a real run of the index. It also failed in 1 of 14 runs, with a shard that never caught up. It could wipe two nodes before the third had mended its history, and forcing that order gave the same failure. It now waits for the repair |
+| `RebuiltReplicaTest`, `StateCopiesTest`, `OneLinkTest`, `ReleasedClusterTest`, `SegmentDamage`, `EvictionStories`, `LimitedClerks`, `ReservedSellers`, `GatewayBudgetTest` | As strict, for what the product now does |
+| `Flood` | Its checks are unchanged, but it no longer shows that a leader refuses any of 900 orders |
+| Still looser | `World.found` skips the search for an earlier cluster, so only `EarlierClusterTest` meets that. `RareSeedsTest` plays 30 further seeds where it had 600. `packets-24` allows 22 packets a checkout where it allowed 16, and needs 18.5. `Patience` repeats refusals for a minute, [outside the tests that limit them](steady-tests.md) |
+
+The change by which a new leader offers a lagging follower all its uncommitted entries (04004742) was read too. That append starts at an applied entry and
+commits nothing beyond it, so Raft's own check of the previous entry keeps it safe.
+
 ## Runs
 
 The machine had 32 cores and was shared; the check had 16 of them at most, and 8 in runs 11 to 17. In runs 18 to 26 it had all 32 to itself,

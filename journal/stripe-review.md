@@ -165,6 +165,15 @@ could then leave the cluster with a dead URL. `check-stripe` races them, but nev
 | 16 | A page of Stripe's from 2022 confirms the rule, and both sides now have it. Legs aren't checked one by one when an order is placed, so a capture of some of them can still be declined. The guide says so |
 | 17 | The last three hours are listed, and older holds come from the search. The search isn't among the schemas that we have, so only the SDK's form of it was checked. `check-stripe` sends it |
 
+## The mends, read again
+
+Another model, which wrote none of them, read the connector's side of every mend but those of items 3 and 14, and found it sound. Stripe was still not contacted.
+
+- **Item 1, verified:** changelog/dahlia/2026-07-29 says that `allowed_payment_method_types` excludes `automatic_payment_methods`. Those are what make Stripe demand a `return_url`.
+- **Item 5, run in the simulation:** a lasting 400 kept the hold, but was listed as a silent gateway. That led to its present mend, which wasn't read again.
+- **Item 10, verified:** the reserves' types are in an SDK's list, and changelog/acacia/2024-12-18 says that a minimum balance's release always matches its hold.
+- **Items 16 and 17** weren't found in the stored pages, so they were read only against memory.
+
 ## What agreed
 
 - Each parameter that the connector sends is named in the pinned version's schema for its call.
