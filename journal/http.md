@@ -59,7 +59,7 @@ built a hash table for each message, checked again the fields that came from HPA
 | **The same, with outgoing frames gathered in an array too** (f5b45886) | 14.0; 17.7. These runs also had the reactors' tick |
 
 [The runs](json.md#in-a-node) are listed with the other stages. Netty's HPACK classes are private to it and work only on its buffers, so they couldn't be tuned. No other library was tried.
-Huffman decoding takes 1.4 us a checkout, with one look-up for each usual character. The largest item left was the cache miss on a call that has waited for the gateway, at about 2 us.
+Huffman decoding takes 1.4 us a checkout, with one look-up for each usual character. The largest item left was the cache miss on a call that has waited for the gateway, at about 2 us. [Both were cut later](front-cpu.md).
 
 `CodecFuzzTest` gives both readers the same random and damaged connections, with padding, priorities, CONTINUATION frames, Huffman coding and changes of the table's size, and compares every event.
 It showed that we had twice guessed wrongly how Netty counts the small frames of a header block. In 400,000 connections the two then differed 14 times: a `%` in a bad field breaks the formatting of Netty's own error message,

@@ -64,7 +64,16 @@ Backups stay outside the budget, since 64 readers of a history cost a checkout a
 A budget of CPU time at the leader would also bound what readers at many nodes take from a busy one. It wasn't built, so four previews or long searches on each reactor still bring a checkout to 90 ms.
 
 **Not measured.** The ledger's summary reads two stored standings on each shard, so the number of entries shouldn't matter to it. But this history spans minutes, and a period with entries from before 0.5 is summed by reading them.
-The overview's slowest answer took a second in both runs, which we didn't look into.
+The overview's first answer takes a second, since a rate needs two readings that far apart.
+
+**The reads of 0.7** were timed in one more run of that drill, with 244 MB of history. None stands out, so none was changed. The worst is still a payout run's preview, with 95 / 190 ms for a checkout beside it.
+
+| Call | Alone | A checkout beside it |
+| --- | --- | --- |
+| `checkouts/busy-1/refund-preview` | 4.2 / 8 | 16.1 / 28 |
+| `waiting-checkouts?limit=50` | 28.0 / 49 | 17.9 / 40 |
+| `approvals`, with none waiting | 0.5 / 7 | 13.0 / 24 |
+| `overview/history` | 5.7 / 39 | 34.2 / 108 |
 
 ## The commands
 
