@@ -105,6 +105,7 @@ const TYPES = [
   "fee",
   "bank_transfer",
   "reserve_hold",
+  "fee_reversal",
 ];
 const STATUSES = ["pending", "succeeded", "declined"];
 

@@ -96,6 +96,7 @@ class FeedReadingTest {
     @CsvSource(delimiter = '|', textBlock = """
             op,fee,,,USD,5                    | FEE                 | -5
             op,bank_transfer,,,usd,-5         | BANK_TRANSFER       | -5
+            op,fee_reversal,,,usd,5           | FEE_REVERSAL        | 5
             op,chargeback_reversal,r,p,USD,5  | CHARGEBACK_REVERSAL | 5
             op,rolling_reserve,r,,USD,5       | UNKNOWN             | 0
             op,fee,,,USD,-5                   | UNKNOWN             | 0
