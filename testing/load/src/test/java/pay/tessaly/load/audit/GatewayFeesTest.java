@@ -27,7 +27,8 @@ class GatewayFeesTest {
     void aFeeIsBookedOnceAndInItsAmount(int times, String operation, long amount, String currency, String broken) {
         var findings = new Findings();
         var fees = new GatewayFees(findings, 0);
-        fees.add(new GatewayOperation("f", OperationType.FEE, Outcome.SUCCEEDED, 59, "USD", "", "", "", 1, 1, 1, 1, false));
+        fees.add(new GatewayOperation(
+                "f", OperationType.FEE, Outcome.SUCCEEDED, 59, "USD", "", "", "", 1, 1, 1, 1, false));
         List<Posting> postings =
                 List.of(new Posting("platform:gateway_fees", amount, 0), new Posting("gateway:clearing", 0, amount));
         for (int each = 0; each < times; each++) {
