@@ -143,7 +143,7 @@ final class ProposalBatcher implements Leader {
         bulkhead = reactor.bulkhead();
         startedMs = loop.nowMs();
         earlierLeaseEndMs = consensus.earlierLeaseLeftMs() + loop.nowMs();
-        pacer = new RoundPacer(loop.nowMs());
+        pacer = new RoundPacer(loop.nowMs(), reactorTick::isGathering);
         this.consensus = consensus;
         this.lacksRoom = lacksRoom;
         confirmedMs = loop.nowMs() - Consensus.LEASE_MS;

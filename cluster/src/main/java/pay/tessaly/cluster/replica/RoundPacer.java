@@ -1,8 +1,10 @@
 package pay.tessaly.cluster.replica;
 
+import java.util.function.BooleanSupplier;
 /**
- * Decides when a leader's next round may leave while others are in flight. Rounds overlap only where the network is far and
- * makes up most of a round. Elsewhere the time goes on CPU, and more rounds would only add to it.
+ * Decides when a leader's next round may leave while others are in flight. Rounds overlap where the network is far and
+ * makes up most of a round. Elsewhere the time goes on CPU, and more rounds would only add to it. But a reactor that keeps up with its ticks
+ * has time for a round in each, and there one that outlasts its tick would otherwise cost the next a whole tick.
  *
  * <p>The network's share is taken to be the quickest recent round, since queues only ever lengthen one.
  */
@@ -10,18 +12,21 @@ final class RoundPacer {
     static final long NEVER = Long.MAX_VALUE;
     static final int MAX_IN_FLIGHT = 16;
 
-    private static final long FAR_MS = 10;
+    private static final int MAX_IN_FLIGHT_BY_TICKS = 2;
+private static final long FAR_MS = 10;
     private static final int ROUNDS_A_ROUND_TRIP = 10;
     private static final long MIN_GAP_MS = 3;
     private static final long WINDOW_MS = 5000;
 
-    private long windowStartMs;
+    private final BooleanSupplier isTicking;
+private long windowStartMs;
     private long quickestMs = Long.MAX_VALUE;
     private long quickestBeforeMs = Long.MAX_VALUE;
     private long gapMs = NEVER;
     private long lastSentMs;
 
-    RoundPacer(long nowMs) {
+    RoundPacer(long nowMs, BooleanSupplier isTicking) {
+this.isTicking = isTicking;
         windowStartMs = nowMs;
     }
 
@@ -44,7 +49,7 @@ final class RoundPacer {
     }
 
     boolean overlaps() {
-        return gapMs != NEVER;
+        return gapMs != NEVER || isTicking.getAsBoolean();
     }
 
     /** How long the next round must wait, or {@link #NEVER} if it must wait for one to finish. */
@@ -52,6 +57,9 @@ final class RoundPacer {
         if (inFlight == 0) {
             return 0;
         }
-        return overlaps() && inFlight < MAX_IN_FLIGHT ? Math.max(0, lastSentMs + gapMs - nowMs) : NEVER;
+        if (gapMs == NEVER) {
+return overlaps() && inFlight < MAX_IN_FLIGHT_BY_TICKS ? 0 : NEVER;
+}
+return inFlight < MAX_IN_FLIGHT ? Math.max(0, lastSentMs + gapMs - nowMs) : NEVER;
     }
 }

@@ -52,7 +52,7 @@ public final class Tick {
     }
 
     /** Whether work now waits for the next tick. */
-    boolean isGathering() {
+    public boolean isGathering() {
         return gathering;
     }
 

@@ -5,7 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class RoundPacerTest {
-    private final RoundPacer pacer = new RoundPacer(0);
+    private boolean isTicking;
+private final RoundPacer pacer = new RoundPacer(0, () -> isTicking);
     private long nowMs;
 
     private void round(long tookMs) {
@@ -34,7 +35,18 @@ class RoundPacerTest {
     }
 
     @Test
-    void queuesEndTheOverlapUntilTheyHaveDrained() {
+void aReactorThatKeepsUpWithItsTicksHasTwoRoundsInFlight() {
+round(4);
+isTicking = true;
+assertThat(pacer.waitMs(1, nowMs)).isZero();
+assertThat(pacer.waitMs(2, nowMs)).isEqualTo(RoundPacer.NEVER);
+
+isTicking = false;
+assertThat(pacer.waitMs(1, nowMs)).isEqualTo(RoundPacer.NEVER);
+}
+
+@Test
+void queuesEndTheOverlapUntilTheyHaveDrained() {
         round(30);
         round(60);
         assertThat(pacer.overlaps()).isFalse();
