@@ -101,4 +101,4 @@ A second run gave the tick of 4 ms, and a front 1 ms ahead at 3 ms, three turns 
 - Releasing pending funds is a command of the ledger, so only followers do it in the background. Webhooks' events are still rendered and signed on the shard reactor.
 - A call to a shard on the same node is still encoded. That is how it crosses between two cores in a few cache lines, and all of it costs about 6 us, with the wake-ups.
 - One node parses the whole feed, at 6 us a checkout. That makes it up to 12% busier than its peers.
-- A young collection pauses for about 25 ms, most of it to copy some 15 small objects for each open checkout's calls.
+- A young collection pauses for about 25 ms. We blamed the open calls, which [were a third of it](shard-reactors.md).

@@ -31,7 +31,7 @@ repeats it in its answer. A held read is confirmed once, as it arrives, and the 
 
 **Pace.** Where CPU is the limit, more rounds only add to it. Rounds overlap only if the quickest of the last 5 to 10 s took
 10 ms or more, and the latest under twice that. They then leave at a tenth of the round trip. Otherwise there is one in
-flight, as before. The thresholds weren't tuned.
+flight, as before. The thresholds weren't tuned. A reactor that keeps up with its ticks [has since got two](shard-reactors.md#what-each-change-gained).
 
 **On real processes,** at 300 checkouts a second with 30 ms between nodes, d078c0f added 201 ms at p99, and a submit or read
 took 88. The aims were 200 and 80. That was one run, with its tools on the same 8 cores, where the clients were themselves

@@ -1,6 +1,6 @@
 # The shard reactors' cost, and the collector's pause
 
-**The aim was half of the shard side's CPU, and a pause under 8 ms. Both are missed.** The pause fell by about half, with the HTTP client's rows. The CPU of these stages hardly moved.
+**The aim was half of the shard side's CPU, and a pause under 8 ms. The CPU hardly moved.** The median pause at 25,000 a second on two-core nodes is now 8.1 ms, where it was about 25. That is two runs of different days, with other changes between them; only the table below parts the causes.
 
 ## The problem
 
@@ -43,7 +43,10 @@ The gathering of captures lost its own state, which is now a mark on each call.
 | The outbox, deadlines and recent releases as bytes, and UUIDs read by the word (62d0c9f6) | The replay, with the prefetch below: the ledger's apply on one replica | 11.3 us | 10.5 us |
 | | The sagas' apply | 11.3 us | 11.1 us |
 | Those, spans and the background thread's records as bytes, spare history blocks, and the HTTP client's rows | Median pause on one core, at 14,000 before and 16,000 after | 30 ms | 15 ms |
+| The same changes | Median pause on two cores at 25,000, from the rows alone and on a slower host | 20 ms | 8.1 ms |
 | A front ticks 1 ms before the rounds | Turns at 7,000: the waits for commits 1 and 2 together | 4.2; 4.7 ms | 2.5; 2.3 ms |
+| A ticking shard may have two rounds in flight | Six pairs of turns at 25,000, mean added ms. The host slowed after the fifth turn | 37.5; 40.7; 57.5; 57.2; 53.3; 76.1 | 34.3; 35.7; 31.7; 52.0; **58.9**; 59.6 |
+| | Four pairs on a noisier host | 108; 209; 70; 61 | 56; 106; 49; 60 |
 | The log keeps 14 spare segments, not 4 | Not timed apart. A growing file's metadata was 5 of the log's 29 us at 12,000 | | |
 
 So the rows **cost** 1 or 2 us. We had expected them to save 7, by halving the cache misses. But whatever was last touched 10 ms ago is a miss again, because allocation flushes the core's 1 MB of cache in that time.
@@ -55,10 +58,10 @@ The replay's histories and images were the same, byte for byte.
 | --- | --- |
 | Prefetching the sagas of 48 commands at a time (35b98c5f) | Finding a saga fell from 22% of the sagas' apply to 11%, and the prefetch took 7% |
 | A round's steps pass the reactor's queue, and peers are read between tasks (f497d25b) | Mean added time in turns: 31 and 29 ms against 29, 31 and 31 at 20,000. At 31,000, 79 and 78 against 221, 72 and 46, of which the first was still warming. The rounds' hops fell a little and the gateway's rose |
-| That, with rounds that always overlap | 32 and 26 ms at 20,000; 65 and 66 at 31,000 |
+| That, with two rounds in flight | 240, 68, 51 and 45 ms in the noisier run above. It may gain, but it reorders every reactor's tasks, which the simulation doesn't yet do |
 | No wake-up for messages that would wait for the tick (e2ee0ff7) | Three nodes at 9,000 took 2.42 cores against 2.43 |
-| That, and a leader's entry waits for the next sync that anyone needs | 2.38 cores, and a quiet node would sync twice in a row |
-| That first, with a tick of 4 ms | 2.34 cores, for a third more waiting |
+| That, and a leader's entry waits for the next sync that anyone needs | 2.38 cores. A quiet node would sync twice in a row |
+| No such wake-ups, and a tick of 4 ms | 2.34 cores, and every wait for a tick would be a third longer |
 | Ticks timed to the microsecond; a front 2 ms ahead | No shorter waits |
 | Promoting every survivor at once | Median pauses of 18 and 14 ms on two nodes, and 14 on the third without it |
 | A young space of 400 or 700 MB | 12 and 15 ms against 16, and two or three times as often |
@@ -70,4 +73,14 @@ Two parts of the plan weren't built:
 
 ## What stands in the way
 
-STANDS
+`sale.json` at 25,000 on three two-core nodes, whole and with clean audits. The machine's other 16 CPUs had a load of 60 to 130, and shared its disk.
+
+| Build | Accepted | Added p50 / p99, ms | CPU a completed checkout, us | Seconds whose submits passed 100 ms at p99 |
+| --- | --- | --- | --- | --- |
+| 5a933237 | All | 48 / **400** | 221 | One, for a cause that we didn't find |
+| 5a933237 | All | 57 / **156** | 222 | One, in which a separate probe's sync took 197 ms |
+
+- **No hot spot is left.** On saturated nodes, a plain checkout's shard side is about 100 us. Gateway calls and the sagas' apply are about 22 each, and then come the ledger with 10, forwarding with 9, and the index and the history's writes with 8 each. Every further cut that we found is worth 1 or 2 us.
+- **Followers repeat the leader's work.** That is 27 us for a plain order, and about 50 for a realistic one. Only shipping the leader's results would remove it, and [that needs another failover](behind-the-commit.md#not-built).
+- **The wait follows the spare CPU.** Nodes that were 70% busy added 29 ms in the mean, which is the ticks' own price. At 82% they added 58, and at 95% between 46 and 221. No order of tasks changed that much.
+- **What a collection still copies** on a busy one-core node is 100,000 objects and 50 MB. A third of the objects are checkouts that wait for the ledger. The bytes are new pages of accounts, images, the feed's pages and the history's caches.

@@ -1,6 +1,7 @@
 package pay.tessaly.cluster.replica;
 
 import java.util.function.BooleanSupplier;
+
 /**
  * Decides when a leader's next round may leave while others are in flight. Rounds overlap where the network is far and
  * makes up most of a round. Elsewhere the time goes on CPU, and more rounds would only add to it. But a reactor that keeps up with its ticks
@@ -13,20 +14,20 @@ final class RoundPacer {
     static final int MAX_IN_FLIGHT = 16;
 
     private static final int MAX_IN_FLIGHT_BY_TICKS = 2;
-private static final long FAR_MS = 10;
+    private static final long FAR_MS = 10;
     private static final int ROUNDS_A_ROUND_TRIP = 10;
     private static final long MIN_GAP_MS = 3;
     private static final long WINDOW_MS = 5000;
 
     private final BooleanSupplier isTicking;
-private long windowStartMs;
+    private long windowStartMs;
     private long quickestMs = Long.MAX_VALUE;
     private long quickestBeforeMs = Long.MAX_VALUE;
     private long gapMs = NEVER;
     private long lastSentMs;
 
     RoundPacer(long nowMs, BooleanSupplier isTicking) {
-this.isTicking = isTicking;
+        this.isTicking = isTicking;
         windowStartMs = nowMs;
     }
 
@@ -58,8 +59,8 @@ this.isTicking = isTicking;
             return 0;
         }
         if (gapMs == NEVER) {
-return overlaps() && inFlight < MAX_IN_FLIGHT_BY_TICKS ? 0 : NEVER;
-}
-return inFlight < MAX_IN_FLIGHT ? Math.max(0, lastSentMs + gapMs - nowMs) : NEVER;
+            return overlaps() && inFlight < MAX_IN_FLIGHT_BY_TICKS ? 0 : NEVER;
+        }
+        return inFlight < MAX_IN_FLIGHT ? Math.max(0, lastSentMs + gapMs - nowMs) : NEVER;
     }
 }

@@ -6,7 +6,7 @@ import org.junit.jupiter.api.Test;
 
 class RoundPacerTest {
     private boolean isTicking;
-private final RoundPacer pacer = new RoundPacer(0, () -> isTicking);
+    private final RoundPacer pacer = new RoundPacer(0, () -> isTicking);
     private long nowMs;
 
     private void round(long tookMs) {
@@ -35,18 +35,18 @@ private final RoundPacer pacer = new RoundPacer(0, () -> isTicking);
     }
 
     @Test
-void aReactorThatKeepsUpWithItsTicksHasTwoRoundsInFlight() {
-round(4);
-isTicking = true;
-assertThat(pacer.waitMs(1, nowMs)).isZero();
-assertThat(pacer.waitMs(2, nowMs)).isEqualTo(RoundPacer.NEVER);
+    void aReactorThatKeepsUpWithItsTicksHasTwoRoundsInFlight() {
+        round(4);
+        isTicking = true;
+        assertThat(pacer.waitMs(1, nowMs)).isZero();
+        assertThat(pacer.waitMs(2, nowMs)).isEqualTo(RoundPacer.NEVER);
 
-isTicking = false;
-assertThat(pacer.waitMs(1, nowMs)).isEqualTo(RoundPacer.NEVER);
-}
+        isTicking = false;
+        assertThat(pacer.waitMs(1, nowMs)).isEqualTo(RoundPacer.NEVER);
+    }
 
-@Test
-void queuesEndTheOverlapUntilTheyHaveDrained() {
+    @Test
+    void queuesEndTheOverlapUntilTheyHaveDrained() {
         round(30);
         round(60);
         assertThat(pacer.overlaps()).isFalse();
