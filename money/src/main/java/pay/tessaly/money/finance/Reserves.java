@@ -65,7 +65,7 @@ public final class Reserves implements Encodable {
         }
 
         static Credits read(Decoder in) {
-            return new Credits(in.number(), new BigInteger(in.bytes()));
+            return new Credits(in.number(), in.bigInteger());
         }
     }
 
