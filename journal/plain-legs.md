@@ -69,6 +69,10 @@ With 10 million legs pending on one shard, `verify` read each of three replicas 
 **The leader still changed once, 5 s after the start,** and came back 7 s later. An earlier run, beside a sale that overloaded the shard, had such a change too. Neither had any later one. We suspect the 25 MB image that a replica writes on its
 event loop when the check begins, which grows with the accounts and not with the legs. We didn't confirm that, or repeat the run on a quiet machine.
 
+**That guess was wrong, and the change didn't come again.** With the same 600,000 sellers, the image took about 0.1 s of the leader's event loop, and no read of a balance waited over 120 ms. Ten million legs then passed in 161 s, in one pass
+and under one leader, on a machine with four to five times as many busy threads as CPUs. Five more starts kept their leader too: two idle ones, one with all nodes and four busy loops on one CPU, one beside a sale, and one with the earlier heap's flags.
+Nothing was changed for this. A node that fails a health check gives its leaders up after 2 s and takes them back after 5 s or more, and `slow_disk` did fail twice in these runs, for under a second. That fits the first run, whose logs weren't kept.
+
 The same 10 million legs then fell due at one time, and were released within 165 s, which is 61,000 a second. Release 0.6.0 did 23,000 on another day. A leader now takes a step every 5 ms once it is a second behind, in place of 20.
 
 ## Checks

@@ -96,6 +96,10 @@ The final form of block (b940526d) ran twice on a shared, busy machine, with `CO
 
 **Backups miss the aim of 200 MB a second about tenfold,** and weren't profiled. Each of three streams fetches, compresses and syncs in turn, and much of this history was still unsealed.
 
+A later profile was of a second backup with 434 MB new, nearly all of one shard, on a machine with seven times as many busy threads as CPUs. It took 14, 17 and 19 s, and about 16 s of the command's CPU.
+By the samples, Java code and zstd had under 5 s of that, and the compilers most of the rest. Sealing the 140 MB that the nodes hadn't sealed was about 40% of the samples, and doesn't grow with the history. So the command needs roughly 6 ms of CPU for each sealed MB,
+and its start decides any backup of under a gigabyte. Images came as Base64 in JSON, which was about a tenth of a small backup's samples, and now come as bytes.
+
 ## A cold page of the index
 
 The filters pass about one new id in 400 for each run, and the leader then reads a page. Reader threads would cost a hop even when that page is cached, and the workers run at a low priority.

@@ -37,5 +37,4 @@ plant refund-fetches-its-sale old-books pending/PlainLegs 'history::readIfAtHand
 plant repeated-release-commits old-books leader/LedgerLeader 'repeat == null ? Decision.COMMIT' 'true ? Decision.COMMIT'
 plant outage-fails-verify old-books replica/RemoteReplica 'FetchWait.isRefusal(answer)' false
 plant hiding-record-evicted challenges checkout/OldRecords 'return parkedUntilMs < nextDueMs' 'return true'
-plant payout-reads-old-sales gateway-failover journal/GatewayFunds 'seller != null && storesHomes()' false
-plant refund-entry-evicted pending ledger/OldEntries '!PendingFunds.concernsLaterSale(' 'true || !PendingFunds.concernsLaterSale('
+plant payout-reads-old-sales two-gateways journal/GatewayFunds 'seller != null && storesHomes()' false

@@ -12,7 +12,7 @@ calls:
   GET /v1/sellers/{seller}/statement:
     operationId: getStatement
     summary: A seller's entries, with opening, running and closing balances
-    description: A page of CSV names the next in the header `next-cursor`.
+    description: A page may be short while there is more. One of CSV names the next in the header `next-cursor`.
     query: [currency, after, limit]
     parameters:
       - {name: from, in: query, description: 'The first UTC day, or a time.', schema: {type: string}}

@@ -166,7 +166,8 @@ calls:
     parameters:
       - {name: cut, in: query, required: true, description: From the manifest., schema: {$ref: Count}}
       - {name: from, in: query, schema: {type: integer, minimum: 0}}
-    answers: {200: BackupData}
+      - {name: format, in: query, description: For the bytes alone., schema: {type: string, enum: [binary]}}
+    answers: {200: [BackupData, application/octet-stream]}
   GET /v1/backup/{shard}/history:
     operationId: readBackupHistory
     summary: A piece of a shard's history

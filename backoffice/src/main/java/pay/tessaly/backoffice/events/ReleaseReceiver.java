@@ -1,5 +1,6 @@
 package pay.tessaly.backoffice.events;
 
+import pay.tessaly.cluster.host.Loop;
 import java.util.List;
 import java.util.function.Consumer;
 import pay.tessaly.base.Decoder;
@@ -14,7 +15,10 @@ import pay.tessaly.money.part.ShardState;
 import pay.tessaly.money.pending.Funds;
 
 /** A checkout shard's leader, as it takes releases for {@link ReleaseEvents}. */
-public record ReleaseReceiver(int shard, ShardState state, BackupHold backup) implements Duty {
+public record ReleaseReceiver(int shard, ShardState state, BackupHold backup, Loop loop) implements Duty {
+    /** A younger release's event is too new to be evicted. Nearly all are, and the leader then looks nothing up. */
+    private static final long FRESH_MS = 2000;
+
     /** A backup has the ledger's image first, which may lack this release. */
     @Override
     public Decision admit(Decoder command) {
@@ -22,7 +26,9 @@ public record ReleaseReceiver(int shard, ShardState state, BackupHold backup) im
         if (backup.isHolding()) {
             return new Decision.AnswerNow(Answer.unavailable("a backup is taking the shards' images"));
         }
-        state.part(ReleaseEvents.class).keysOf(released).forEach(state.history()::enclose);
+        state.part(ReleaseEvents.class)
+                .keysOf(released, loop.wallMs() - FRESH_MS)
+                .forEach(state.history()::enclose);
         return Decision.commitUnless(
                 released.size() == 1
                         ? Redirect.ifNeeded(

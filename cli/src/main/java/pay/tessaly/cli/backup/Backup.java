@@ -104,7 +104,7 @@ public final class Backup {
     private Manifest copyShards(Disk disk, Path folder) {
         Manifest manifest = retry(_ -> {
             Manifest cut = Manifest.read(new Decoder(fetch("POST", "/v1/backup")));
-            forEach(cut, part -> disk.replace(IMAGES + '/' + part.shard(), image(part)));
+            forEach(cut, part -> disk.replace(IMAGES + '/' + part.shard(), image(part, isSealed(cut))));
             return cut;
         });
         forEach(manifest, part -> {
@@ -149,11 +149,11 @@ public final class Backup {
         return FileDisk.failingWhenFull(folder);
     }
 
-    private byte[] image(Manifest.Part part) {
+    private byte[] image(Manifest.Part part, boolean isSealed) {
         Encoder image = new Encoder(part.taken().imageBytes());
         byte[] piece;
         do {
-            piece = fetch("GET", "/v1/backup/" + part.shard() + "/image?cut=" + part.cut() + "&from=" + image.size());
+            piece = fetch("GET", "/v1/backup/" + part.shard() + "/image?cut=" + part.cut() + "&from=" + image.size() + (isSealed ? BINARY : ""));
             image.raw(piece, 0, piece.length);
         } while (piece.length > 0 && image.size() < part.taken().imageBytes());
         byte[] bytes = image.toBytes();

@@ -74,13 +74,12 @@ public final class OldRecords implements ShardHistory.Evictable {
         }
         long parkedUntilMs = ParkedTimes.lastDueMs(checkout);
         if (isFilling) {
-            // Its parent's open refunds come only with the handover, and it looks a key up as it copies a record that
-            // may hide a parked
-            // one.
+            // Its parent's open refunds come only with the handover. And a copy of a checkout that may
+            // have been parked looks its earlier record up.
             return checkout.returns.isEmpty() && parkedUntilMs == ParkedTimes.NEVER_PARKED;
         }
-        // One that ends early leaves its deadline behind. The command that takes that must see that the parked record
-        // is hidden.
+        // One that ends early leaves its deadline behind. The command that takes that deadline
+        // must see that the parked record is hidden.
         return parkedUntilMs < nextDueMs;
     }
 

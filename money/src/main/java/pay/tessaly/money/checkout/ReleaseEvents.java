@@ -62,9 +62,11 @@ public final class ReleaseEvents implements Part, Splitting {
         return command.list(Funds::read);
     }
 
-    /** The keys that an announcement of these releases looks up. */
-    public Stream<String> keysOf(List<Funds> released) {
-        return hasKeys ? released.stream().map(each -> each.leg().key(KEY_SIGN)) : Stream.empty();
+    /** The keys that an announcement looks up, for those of its releases that are from before a time. */
+    public Stream<String> keysOf(List<Funds> released, long beforeMs) {
+        return released.stream()
+                .filter(each -> hasKeys && each.releasedAtMs() < beforeMs)
+                .map(each -> each.leg().key(KEY_SIGN));
     }
 
     @Override

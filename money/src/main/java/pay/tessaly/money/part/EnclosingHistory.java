@@ -18,7 +18,7 @@ import pay.tessaly.money.saga.Stored;
  * not. They are the history's own bytes, so a replica does the same with or without them.
  */
 public final class EnclosingHistory implements ShardHistory {
-    /** Whole records follow. No part has this number, or the next. */
+    /** Whole records follow. No part has this number, or that of {@link #VALUES}. */
     private static final int RECORDS = 123;
 
     /** Only positions and values follow. It is for shards below V0_7, whose disks keep every record's key. */
@@ -39,7 +39,7 @@ public final class EnclosingHistory implements ShardHistory {
         this.history = history;
     }
 
-    /** Whether commands enclose anything. From V0_7 they always do, since a new replica votes before it has the old history. */
+    /** Whether commands enclose anything. From V0_7 they always do, so a leader that has yet to hear of a disk budget misses nothing. */
     public boolean encloses() {
         return isTiered || enclosesRecords;
     }
