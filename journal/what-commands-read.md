@@ -51,6 +51,14 @@ Three kinds of finished checkout stay for a while:
 
 **A wrong guess: that releases don't touch the checkout shard.** The story of a dead store showed that a release by call asks it for the order first. An early call for a leg that has a time still needs the store. That leg's time releases it without.
 
+**The filling child's rule was dead code at first,** and every suite passed. A shard that has old bookings to mend has no rule, and every child counts as one until it has taken over. A planted bug that wasn't found showed it.
+The story now demands that the child evicts, and its mending waits for the store.
+
+## What stays for good
+
+Refunds, payouts, declines, breaks, audit records, trails, pages of sales and keyed releases never leave, so their ids are known without the store. A sale that reaches the ledger after its funds' time gets such a keyed release.
+In one badly overloaded run most did, and those were 15% of the ledger's history.
+
 ## Readers
 
 A request that meets an absent record is run again once that has been fetched, and gets 503 after half a second. That makes no progress if a request needs more than the cache holds, so each long reader has a bound.

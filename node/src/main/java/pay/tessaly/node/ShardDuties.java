@@ -74,7 +74,10 @@ record ShardDuties(
         int stretchBytes = config.node().logSegmentBytes();
         var sagas = new CheckoutLeader(site, stint, orchestrator, state.part(LaterSearches.class));
         return ofBothKinds(sagas, stint)
-                .with(PartTag.RELEASES, new ReleaseReceiver(site.shard().id(), state, sagas, site.reactor().loop()))
+                .with(
+                        PartTag.RELEASES,
+                        new ReleaseReceiver(
+                                site.shard().id(), state, sagas, site.reactor().loop()))
                 .with(
                         PartTag.SEARCH,
                         new SearchDuty(site, stint, orchestrator, state.part(StoredRuns.class), stretchBytes))

@@ -78,11 +78,16 @@ public final class ShardStates {
         return new ShardState(parts, new EnclosingHistory(history), Ownership.WHOLE, effects);
     }
 
-    /** Null while an earlier release's bookings are being mended, which reads everything, and for a child that is filling below V0_7. */
+    /**
+     * Null while an earlier release's bookings are being mended, which may read everything. A child does that once it has taken over, but
+     * can't keep half its parent's history until then. So from V0_7 it evicts while it is filling, and its mending fetches.
+     */
     public static ShardHistory.@Nullable Evictable evictable(ShardState state) {
         Reconciliation reconciliation = state.part(ReconciliationPart.class).state();
-        FeatureLevel since = state.ownership().isFilling() ? FeatureLevel.V0_7 : FeatureLevel.V0_5;
-        if (reconciliation.needsMending() || !state.level().atLeast(since)) {
+        boolean mayEvict = state.ownership().isFilling()
+                ? state.level().atLeast(FeatureLevel.V0_7)
+                : state.level().atLeast(FeatureLevel.V0_5) && !reconciliation.needsMending();
+        if (!mayEvict) {
             return null;
         }
         return reconciliation.books() instanceof CheckoutBooks books

@@ -1,10 +1,10 @@
 package pay.tessaly.backoffice.events;
 
-import pay.tessaly.cluster.host.Loop;
 import java.util.List;
 import java.util.function.Consumer;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.engine.backup.BackupHold;

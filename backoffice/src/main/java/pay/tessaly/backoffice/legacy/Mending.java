@@ -1,11 +1,13 @@
 package pay.tessaly.backoffice.legacy;
 
+import java.util.ArrayDeque;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Evicted;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.gateway.References;
 import pay.tessaly.money.checkout.Correction;
@@ -33,7 +35,7 @@ public final class Mending {
 
     private @Nullable PartedBreaks parted;
     private @Nullable ConversionCheck check;
-    private @Nullable Iterator<Correction> corrections;
+    private @Nullable Queue<Correction> corrections;
     /** The legs that get a chargeback which the upgrade had dropped, each as its checkout and seller. */
     private final Set<List<String>> chargedAgain = new HashSet<>();
 
@@ -48,8 +50,16 @@ public final class Mending {
         this.propose = propose;
     }
 
-    /** Does a millisecond or two of work. Returns whether more is ready. */
+    /** Does a millisecond or two of work. Returns whether more is ready. A child may have evicted records while it was filling. */
     public boolean work() {
+        try {
+            return step();
+        } catch (Evicted _) {
+            return false;
+        }
+    }
+
+    private boolean step() {
         if (proposedAll
                 || !state.needsMending()
                 || !(state.books() instanceof CheckoutBooks books)
@@ -66,13 +76,14 @@ public final class Mending {
             check = new ConversionCheck(history, books.shard());
         }
         if (corrections == null) {
-            corrections = check.read(RECORDS_PER_TURN) ? check.corrections().iterator() : null;
-        } else if (corrections.hasNext()) {
-            Correction correction = corrections.next();
+            corrections = check.read(RECORDS_PER_TURN) ? new ArrayDeque<>(check.corrections()) : null;
+        } else if (!corrections.isEmpty()) {
+            Correction correction = corrections.element();
             if (correction.chargedBack() > 0) {
                 chargedAgain.add(List.of(correction.checkout(), correction.seller()));
             }
             propose.accept(new ReconcileCommand.Correct(correction));
+            corrections.remove();
         } else {
             List<Break> next = state.breaks().list(lastBreak, chargedAgain.isEmpty(), COMMANDS_PER_TURN);
             next.forEach(this::offerAgain);
@@ -89,7 +100,6 @@ public final class Mending {
      * unless its leg's correction has brought a chargeback that would otherwise stand.
      */
     private void offerAgain(Break found) {
-        lastBreak = found.number();
         Movement row = found.difference().either();
         OperationRef capture = references.parse(found.difference().reference());
         if (row.type() == Movement.Type.CHARGEBACK_REVERSAL
@@ -97,5 +107,6 @@ public final class Mending {
                 && (found.isOpen() || chargedAgain.contains(List.of(capture.owner(), capture.part())))) {
             propose.accept(new ReconcileCommand.TakeBack(row, capture));
         }
+        lastBreak = found.number();
     }
 }

@@ -1,9 +1,7 @@
 package pay.tessaly.backoffice.legacy;
 
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -45,19 +43,17 @@ final class PartedBreaks {
      */
     boolean read(int records, Consumer<Break> takenBack) {
         if (!isDone) {
-            List<Break> found = new ArrayList<>();
             int[] left = {records};
             history.scan(position, item -> {
                 if (item.kind() == Stored.HANDOVER) {
                     childrenSoFar.add(HandoverPart.read(item).child());
                 } else if (item.kind() == Stored.BREAK) {
-                    follow(Break.read(item.value()), item.position(), found::add);
+                    follow(Break.read(item.value()), item.position(), takenBack);
                 }
                 position = item.next();
                 return --left[0] > 0;
             });
             isDone = left[0] > 0 || (position >= firstLevelEnd && breaks.isEmpty());
-            found.forEach(takenBack);
         }
         return isDone;
     }

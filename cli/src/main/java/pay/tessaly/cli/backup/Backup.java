@@ -153,7 +153,10 @@ public final class Backup {
         Encoder image = new Encoder(part.taken().imageBytes());
         byte[] piece;
         do {
-            piece = fetch("GET", "/v1/backup/" + part.shard() + "/image?cut=" + part.cut() + "&from=" + image.size() + (isSealed ? BINARY : ""));
+            piece = fetch(
+                    "GET",
+                    "/v1/backup/" + part.shard() + "/image?cut=" + part.cut() + "&from=" + image.size()
+                            + (isSealed ? BINARY : ""));
             image.raw(piece, 0, piece.length);
         } while (piece.length > 0 && image.size() < part.taken().imageBytes());
         byte[] bytes = image.toBytes();

@@ -17,6 +17,7 @@ import pay.tessaly.cluster.host.ObjectStore;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.Split;
+import pay.tessaly.cluster.store.Records;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
@@ -203,6 +204,10 @@ public final class EvictionStories implements Scenario {
         orders.await(() -> hasChildCopiedAny(ids), "the child's copy");
         time.passMs(40_000);
         Violation.unless(splitsAt(Split.Stage.FILLING).findAny().isPresent(), "the split wasn't held up");
+        int child = splitsAt(Split.Stage.FILLING).findAny().orElseThrow().child();
+        Violation.unless(
+                world.machines().stream().allMatch(machine -> EvictedOrders.isEvicted(Records.START, child, machine)),
+                "a child that is filling evicts nothing");
         mend.run();
         awaitSplit();
         withoutFetching(() -> {
