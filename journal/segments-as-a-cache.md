@@ -1,42 +1,81 @@
-# The disk as a cache of segments: a design
+# The disk as a cache of segments
 
-**None of this is built.** [Sealed segments](segments.md) are, and replicas and backups copy them. Disks still grow with the history, a new replica still votes only once it has all of it,
-and [eviction](tiering.md) and [splits](splits.md) work as before, on top of segments. All figures here are reasoned.
+## The problem
 
-## Why it isn't a small step
+[Sealed segments](segments.md) halved the bytes, but disks still grew by 550 GB for each billion checkouts. [Eviction](tiering.md) left the ledger, every key and the search's pages on the disk, and saved 3.5 times
+on half of the data. A new replica voted only once it had copied everything. [What commands may read](what-commands-read.md) is the other half of this design.
 
-About a hundred places read a history synchronously, most of them inside `apply`. A miss there can only be treated as damage, which reloads the replica. Today's eviction avoids that by keeping every key and most kinds
-of record in outlines. At 50 million checkouts the outlines' keys, the search postings and the index alone would take about 4.6 GB, so extending it to the ledger can't meet a budget of 4 GB.
+## What stays of a segment
 
-| What `apply` reads that may be old | How to keep it from missing |
+| Option | Bytes that stay for a checkout, with the index's 22 | Verdict |
+| --- | --- | --- |
+| Nothing, and live records are appended again before a pin passes them. This was the design | 22, reasoned | [Ruled out](what-commands-read.md#one-mechanism) |
+| The old outline, with each record's length, kind and key, for the ledger too | About 75, reasoned | No reader would have changed, and an index could be built from the disk. But 50 million checkouts would have filled 4 GB |
+| The records that commands may read, compressed for each 32 KiB of history | 54, measured (f2274635) | Lost. A page keeps two or three records, and those hardly compress |
+| **The same, compressed 16 KiB at a time** | FLOOR, measured, with a stricter rule for the ledger | Built. By itself it took a checkout shard's outlines from 254 KB to about 154, and a ledger's from 4.5 MB to about 3.3 |
+
+So outlines weren't deleted, as was planned. They lost their keys, and the same reader takes the old form. **A disk is therefore not strictly bounded:** it grows about FACTOR times more slowly, and a budget must hold that.
+
+Without keys, three things needed an answer:
+
+| Who needs the keys | Answer | What lost |
+| --- | --- | --- |
+| A replica whose index is damaged | It copies a peer's, and cuts that at its own checkpoint. If no peer has one, it fetches each segment and puts the keys back for a while | Fetching alone came first. It would take hours, and the story that damages files with the store down failed |
+| A restore, whose nodes hash with a new seed | Its outlines have keys, until each node has its index | Building the index in the work folder, which several restores with different ids share |
+| A look-up whose hash is another key's | It fetches that record. With 80 bits this isn't expected ever to happen. Where tests make hashes collide, outlines keep their keys | Taking an absent record for another key's. A command that missed its enclosure would then charge twice, where now it costs a repair |
+
+An outline of 0.5 or 0.6 is made again from the store's records, since the new rule keeps some that the old one dropped. That is one atomic replacement for each, and it waits while the store is down.
+
+## Outlining and evicting are two steps
+
+A segment is outlined as soon as it is sealed, with no store. It is evicted only when its node is over budget, and both stores are read back just then. The outline's name says which of the two it has come to.
+
+| Question | Choice | Why not otherwise |
+| --- | --- | --- |
+| When is a segment outlined? | At once | If only eviction made outlines, a node with a budget of 500 GB would copy all of that before it voted |
+| When are the stores read back? | At the eviction | A check at the outlining could be months old, and doing both would double the reads |
+| Which segment leaves? | The oldest, of a replica that has more to give than the node's mean | Leaving by last use needs a state for each segment, in the checkpoint and in every copy. Old reads are scattered, and would fill the disk with 4 MiB for each order |
+| When is an outline thinned? | After 30 s, and then at three times the last interval, up to a day | Going round all of them, 128 in each round, came first. By the sizes measured, that takes a quarter of a core for good, and reaches the newest last |
+| What counts against the budget? | The log, checkpoints, indexes, outlines, segments and unsealed history | The first run allowed a fixed 302 MB for the log, which took 90. So it kept 9 MB of segments, and never came near its budget |
+
+## Healing
+
+A new replica copies the outlines, the index and what is newer than the outlines, and votes. It then fetches the segments that its peer hadn't evicted, oldest first, so that it can evict them in their turn.
+Until then it is `short`: no move ends, no old copy is deleted, its node isn't ready, and it asks not to lead. If it must lead, it reads old records from its peers.
+
+**Only a cluster with a budget heals so.** Any other would pay OUTLINES bytes a checkout for outlines that it might never use, and miss 550. A peer could make them when asked, but it must expand and decode each record for that.
+That is reasoned at 7 ns a byte, or 75 MB of segments a second, which is slower than copying them.
+
+The time to vote still grows with the history, by the bytes that never leave. Each outline is a file, and costs three syncs.
+
+## Not built
+
+| Step | Why |
 | --- | --- |
-| A finished checkout, for a repeat, a refund or a late fact | The leader encloses it already. It must also enclose the key's answer, since today every replica checks the key in the record itself |
-| A new id that passes the filters | The leader proves it new already, and the others don't look |
-| Refunds, payouts, runs and adjustments, by id | Enclose them in the same way |
-| A deferred sale and its page, at the release | The leader knows what falls due, so it fetches ahead and encloses. That puts each such sale through the log a second time |
-| Parked holds, accounts on disk, breaks, declines, marks and other small keyed records | They are live state. Keep them local |
+| The archive stores segment files as they are | A leader uploads 4 MiB as soon as it has them, and seals them at least 32 MiB later, or 4 GiB in a burst. So it would compress twice anyway, or each base would carry all that is unsealed. The objects already have the segments' bounds, and old archives need no second reader |
+| Splits share segments | The child would also inherit every key that belongs to the shard and not to an id, such as the search's runs and the breaks' index. Its index would need the parent's seed, and the archive, its second copies, restores and backups would each have to follow a chain of shards. A child evicts while it fills, so a split keeps the budget, but it reads all of its parent's history |
+| Old runs of the index in the store | New ids pass a filter once in 400 times, so new checkouts would need the store |
 
-## The steps, each of which is whole
+## Measured
 
-1. **The archive stores segment files as they are.** It cuts at the same records already. Put the digest into the object's name, and keep reading the old objects. The envelope must not compress them again, and its ranged reads
-   then serve a table and a block. A restore copies files, and rebuilds only the index.
-2. **Make every read of `apply` declared.** Let a state machine give `pinnedFrom()`, the oldest position that a command may read without enclosing it. Fail the simulation on any earlier read that wasn't enclosed, as it does now for evicted values.
-   Raise the pin by appending live records again before their segment passes it. That is a command, so all replicas do it alike. Start with the ledger, whose pin is at first its oldest pending sale.
-3. **A segment may be absent.** `SegmentFolder` then lists ids, of which some have no file. The list must be in the checkpoint's folder and in a snapshot, since the names are no longer the manifest. A read of an absent one throws `Evicted`, and
-   `FetchedPages` fetches blocks from a peer or a store. Statements, the journal's export, summaries and `verify` must then bear `Evicted` on ledger shards. A statement walks back one entry at a time, so it needs to end its page at a miss.
-4. **One budget for a node.** Delete the least lately read file before the pin, once both stores have been read back. `Evictor` has that check. Turn the outlines of earlier releases into absent segments by sealing the store's records, and then delete `Outline`,
-   `Outlines`, `EvictedRecords` and most of `ColdTier`. Their digests aren't known until then.
-5. **Heal lazily.** `Import` takes the list, the index and everything from the pin on, and the replica votes. It then fetches what two stores don't hold. It needs a state of its own until then, and `Disposal` must not count it as a copy.
-   This needs steps 2 and 3, but no store.
-6. **Keys in segments.** The index takes about 21 bytes a checkout now that pending funds have no keys, so it can stay local for long. Beyond that, old runs can go to the store as they are, with only their filters kept. A page that can't be had then means 503.
-   With step 4 the index can no longer be rebuilt from the disk, so a damaged one must be copied from a peer, as a new replica's is.
-7. **Splits share segments.** The child starts with the parent's list and index up to the cut, at the same positions, and skips what it doesn't own, as the parent does today. The index's hash must then be seeded by the first ancestor.
-   Events and the search must start at the cut. This only pays after step 5, because a child moves at once and would otherwise carry the whole of its parent's history.
+```sh
+BUDGET=400MB WORKLOAD=workloads/sale-real.json INIT_FLAGS="--checkout-shards 2 --ledger-shards 1" WARM_S=60 HOLD_S=540 WINDOW_S=60 scripts/drill.sh budget 1500
+```
 
-## Rejected
+Three nodes, the gateway and the load shared 16 cores with other work, which kept the load average at 50 to 110. So the sizes mean something, and the times little. Both stores were folders, and the archive trailed.
 
-| Idea | Because |
+MEASURED
+
+**The run of 50 million checkouts in 4 GB wasn't made,** so neither was its comparison of latencies. By these sizes, about FIFTY GB of such a node could never leave.
+
+## What the tests found
+
+| Found by | What |
 | --- | --- |
-| A replica blocks in `apply` until a segment arrives | New checkouts behind that command would wait for the store, and the simulation can't block |
-| A new replica votes without applying until it has everything | Its log would grow for as long as the copy takes |
-| The leader tells followers which segments each entry read | It would heal lazily with no change to the money rules, but the leader itself could never evict |
+| `eviction-stories` | A look-up from a position on still read older records through the table of recent keys |
+| `eviction-stories` | Nothing was outlined on a quiet shard. Only what a checkpoint covers is sealed, and only a round asked for a checkpoint |
+| `TroubledStoreTest` | [An old bug](bugs/split-counts-evicted-sales-twice.md) came back, since its fix had relied on the keys. The parent now reads such records before it takes any row |
+| Reading the code | A segment that came back between two checks of one read passed for damage. An outline that an interrupted copy had left could have hidden later records |
+
+Two planted bugs survived, and were dropped. Letting a short replica confirm that an old copy may go changes nothing, since its move doesn't end either. A peer's index that isn't cut at the checkpoint does no harm in that story,
+so `OutlinesTest` checks the cut.

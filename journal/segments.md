@@ -44,8 +44,18 @@ These are from Java, on only 0.9 and 5 MB of this release's records, in one run 
 | 8 KiB, 3 | 0.523 | 0.500 | 0.442 | 0.421 | 7.6 |
 | 8 KiB, 1 | 0.536 | 0.516 | 0.451 | 0.431 | 6.3 |
 | 16 KiB, -1 | 0.629 | 0.545 | 0.476 | 0.445 | 4.6 |
-| **16 KiB, 1** | 0.525 | **0.497** | 0.438 | **0.417** | 5.7 |
+| 16 KiB, 1 | 0.525 | 0.497 | 0.438 | 0.417 | 5.7 |
 | 16 KiB, 3 | 0.512 | 0.484 | 0.429 | 0.408 | 7.2 |
+
+Those few records misled: on whole segments of a later run, every form was near 0.52. These are 8 MB of a checkout shard and 12 of a ledger, with zstd's own CPU time, in one run on a busy machine:
+
+| Block, level | Checkout shard | Ledger shard | To compress the ledger, ns a byte | To expand its block, µs |
+| --- | --- | --- | --- | --- |
+| 16 KiB, 1 | 0.520 | 0.523 | 3.5 | 24 |
+| **16 KiB, 2** | **0.509** | **0.515** | 3.7 | 32 |
+| 16 KiB, 3 | 0.506 | 0.513 | 4.9 | 30 |
+| 32 KiB, 2 | 0.509 | 0.516 | 4.1 | 61 |
+| 64 KiB, 2 | 0.501 | 0.512 | 5.1 | 134 |
 
 No level makes sealing cheap, so a replica whose loop is busy now puts it off, until the node has 4 GiB unsealed. **That moves the cost out of a burst, and out of any
 benchmark of a minute or two. A sale of hours pays it in full.** Sealing on one replica and copying the file would save two thirds of it, and wasn't built.

@@ -1,5 +1,7 @@
 # Old checkouts leave the disks, and their keys stay
 
+This is the eviction of 0.5 and 0.6, with a drill that is gone. [The disk as a cache](segments-as-a-cache.md) replaced it, and kept its way of waiting for a fetch.
+
 ## The problem
 
 History never left the local disks, although [the archive](archive-gate.md) already had a copy. Every move and rebuild copied all of it, and every index was built from all of it.

@@ -7,6 +7,7 @@
 
 **Cause.** The parent kept every waiting record whose value it couldn't read, so both halves matched the child's.
 
-**Fix.** The record's key, which is never evicted, tells its owner. Totals that are already too high aren't mended.
+**Fix.** The record's key told its owner. Keys are evicted too from 0.7 on, so the parent fetches such records before it
+takes any row. Totals that are already too high aren't mended.
 
 **Test.** `TroubledStoreTest.aSplitLeavesEachEvictedSaleWaitingInOneShard`.
