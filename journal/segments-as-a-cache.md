@@ -7,14 +7,14 @@ on half of the data. A new replica voted only once it had copied everything. [Wh
 
 ## What stays of a segment
 
-| Option | Bytes that stay for a checkout, with the index's 22 | Verdict |
+| Option | Bytes that stay for a checkout, with the index's 23 | Verdict |
 | --- | --- | --- |
-| Nothing, and live records are appended again before a pin passes them. This was the design | 22, reasoned | [Ruled out](what-commands-read.md#one-mechanism) |
+| Nothing, and live records are appended again before a pin passes them. This was the design | 23, reasoned | [Ruled out](what-commands-read.md#one-mechanism) |
 | The old outline, with each record's length, kind and key, for the ledger too | About 75, reasoned | No reader would have changed, and an index could be built from the disk. But 50 million checkouts would have filled 4 GB |
 | The records that commands may read, compressed for each 32 KiB of history | 54, measured (f2274635) | Lost. A page keeps two or three records, and those hardly compress |
-| **The same, compressed 16 KiB at a time** | FLOOR, measured, with a stricter rule for the ledger | Built. By itself it took a checkout shard's outlines from 254 KB to about 154, and a ledger's from 4.5 MB to about 3.3 |
+| **The same, compressed 16 KiB at a time** | 43, measured (6a1c7fd1), with a stricter rule for the ledger | Built. By itself it took a checkout shard's outlines from 254 KB to about 154, and a ledger's from 4.5 MB to about 3.3 |
 
-So outlines weren't deleted, as was planned. They lost their keys, and the same reader takes the old form. **A disk is therefore not strictly bounded:** it grows about FACTOR times more slowly, and a budget must hold that.
+So outlines weren't deleted, as was planned. They lost their keys, and the same reader takes the old form. **A disk is therefore not strictly bounded:** it grows about twelve times more slowly, and a budget must hold that.
 
 Without keys, three things needed an answer:
 
@@ -43,7 +43,7 @@ A segment is outlined as soon as it is sealed, with no store. It is evicted only
 A new replica copies the outlines, the index and what is newer than the outlines, and votes. It then fetches the segments that its peer hadn't evicted, oldest first, so that it can evict them in their turn.
 Until then it is `short`: no move ends, no old copy is deleted, its node isn't ready, and it asks not to lead. If it must lead, it reads old records from its peers.
 
-**Only a cluster with a budget heals so.** Any other would pay OUTLINES bytes a checkout for outlines that it might never use, and miss 550. A peer could make them when asked, but it must expand and decode each record for that.
+**Only a cluster with a budget heals so.** Any other would pay 19 bytes a checkout for outlines that it might never use. A peer could make them when asked, but it must expand and decode each record for that.
 That is reasoned at 7 ns a byte, or 75 MB of segments a second, which is slower than copying them.
 
 The time to vote still grows with the history, by the bytes that never leave. Each outline is a file, and costs three syncs.
@@ -62,11 +62,27 @@ The time to vote still grows with the history, by the bytes that never leave. Ea
 BUDGET=400MB WORKLOAD=workloads/sale-real.json INIT_FLAGS="--checkout-shards 2 --ledger-shards 1" WARM_S=60 HOLD_S=540 WINDOW_S=60 scripts/drill.sh budget 1500
 ```
 
-Three nodes, the gateway and the load shared 16 cores with other work, which kept the load average at 50 to 110. So the sizes mean something, and the times little. Both stores were folders, and the archive trailed.
+Three nodes, the gateway and the load shared 16 cores with other work, which kept the load average at 50 to 115. So the sizes mean something, and the times little. Both stores were folders, and the archive trailed.
 
-MEASURED
+| | f2274635, as above | 6a1c7fd1, with `BUDGET=200MB HOLD_S=300` at 700 a second |
+| --- | --- | --- |
+| A node's history before compression | 738 MB | 214 MB |
+| The most that any node's folder took, sampled every 5 s | 256 MB | 208 MB |
+| Outlines and index at the end | 23 and 18 MB | 3.7 and 5.4 MB, for 226,521 checkouts |
+| Fetches during the sale | 795, with only 9 MB of segments left. They weren't traced | 0 |
+| The audit | 1 checkout ended 10 s late, and nothing else was wrong | 13 ended late, and nothing else was wrong |
+| The least share that a minute accepted | 42% | 89% |
+| Reading an old order, 30 a second, p50 / p99 | 7 / 56 ms | 5 / 138 ms |
+| Saving its refund, 400 a second, p50 / p99 | 26 / 188 ms | 22 / 115 ms |
+| An empty node listens, votes everywhere, and is whole | After 5.8, 11.6 and 12.0 s | After 6.7, 14.0 and 14.9 s. It voted with 93 MB of 115 |
+| `verify` | Passed | Passed |
 
-**The run of 50 million checkouts in 4 GB wasn't made,** so neither was its comparison of latencies. By these sizes, about FIFTY GB of such a node could never leave.
+**Both runs failed their audit's `in_time` and their share of accepted submits.** The first did so in its middle, and the second mostly in its first 80 s, before anything was evicted. Both accepted everything for minutes while they evicted,
+and a run without a budget stalled in the same way. So the neighbours are the likely cause, but no quiet run has shown that. Two more runs were given up, at load averages of 110 and 130.
+
+In one of those, sales were posted so late that their legs got keys, and the ledger's outlines kept 24% of its history. So an overload raises what never leaves.
+
+**The run of 50 million checkouts in 4 GB wasn't made,** so neither was its comparison of latencies. By these sizes, about 2.1 GB of such a node could never leave.
 
 ## What the tests found
 

@@ -106,9 +106,14 @@ The final form of block (b940526d) ran twice on a shared, busy machine, with `CO
 
 **Backups miss the aim of 200 MB a second about tenfold,** and weren't profiled. Each of three streams fetches, compresses and syncs in turn, and much of this history was still unsealed.
 
+Each stream now has three segments under way, takes a segment's digest before it compresses it, and hashes the files on all cores. **No gain has been shown,** since the only runs were at load averages near 100.
+There a second backup wrote 104 MB in 12.9 s, and another wrote 12 MB in 14.3 s, for 6.9 s of CPU. So most of that time doesn't depend on the new bytes. The second of these fetched nothing that was evicted, since each outline has its segment's digest.
+
 A later profile was of a second backup with 434 MB new, nearly all of one shard, on a machine with seven times as many busy threads as CPUs. It took 14, 17 and 19 s, and about 16 s of the command's CPU.
 By the samples, Java code and zstd had under 5 s of that, and the compilers most of the rest. Sealing the 140 MB that the nodes hadn't sealed was about 40% of the samples, and doesn't grow with the history. So the command needs roughly 6 ms of CPU for each sealed MB,
 and its start decides any backup of under a gigabyte. Images came as Base64 in JSON, which was about a tenth of a small backup's samples, and now come as bytes.
+
+With level 2, and this release's later records, 226,521 checkouts took 977 bytes of history each. Sealed, that was 508, and **532 with the index** (6a1c7fd1, counted in a backup of one run). A more overloaded run gave about 560, since legs that are posted late get keys.
 
 ## A cold page of the index
 
