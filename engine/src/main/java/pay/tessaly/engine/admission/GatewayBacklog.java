@@ -12,13 +12,16 @@ final class GatewayBacklog {
     /** So many calls of a lane may be in line in the whole cluster before it has shown a pace. They end in time even at one in two seconds. */
     private static final double FIRST_CALLS = 21;
 
+    /** A line that stayed so long at such a service would leave its calls no time for bad luck. */
+    private static final double PART_WHEN_BEHIND = 1.0 / 3;
+
     /** A lane that stands still gets as many more in this time, until it has the backlog of an outage. */
     private static final double MORE_EVERY_MS = 500;
 
     /** A node's part of those is that of a cluster of this size at least. */
     private static final int FEWEST_NODES = 3;
 
-    /** An adapter's queue is part of the answers' time, so a window that followed all of that would lengthen the queue for ever. It follows so many horizons. */
+    /** In horizons. An adapter's queue is part of the answers' time, so a window that followed all of that would lengthen it for ever. */
     private static final double MOST_LATENCY = 5;
 
     /** While calls go unanswered, the backlog is kept to what the gateway can do in this time once it is back. */
@@ -107,7 +110,8 @@ final class GatewayBacklog {
         boolean isTrusted = mayTrust && !lane.hasLongLine();
         double withinS = Math.min(latencyS, MOST_LATENCY * horizonS) + horizonS;
         double window = Math.max(Lane.paceOf(lane.served) * withinS, isTrusted ? TRUSTED_PER_S * horizonS : 0);
-        double first = FIRST_CALLS * ((lane.isFallingBehind() ? 1.0 / 3 : 1) + lane.stillForMs() / MORE_EVERY_MS);
+        double first =
+                FIRST_CALLS * ((lane.isFallingBehind() ? PART_WHEN_BEHIND : 1) + lane.stillForMs() / MORE_EVERY_MS);
         double ofCluster = isTrusted ? 0 : Math.max(first, Lane.paceOf(lane.servedInCluster) * withinS);
         double part = Math.min(ofCluster / Math.max(FEWEST_NODES, nodes) - inLine(priority), ofCluster - inCluster);
         return Math.max(window - inLine(priority), part);

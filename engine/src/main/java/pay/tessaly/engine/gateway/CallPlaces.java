@@ -76,9 +76,9 @@ final class CallPlaces {
             if (turnOf(call) == Turn.NOW) {
                 loop.schedule(retryAfterMs + RetrySchedule.pauseMs(0, loop.random()), call::hurry);
             }
-        } else if (!first
-                && !call.isOnlyPolled()
-                && ageMs(call) >= (call.isOfRun() ? GatewayBudget.FINAL_WITHIN_MS : OVERDUE_MS)) {
+        } else if (call.isOnlyPolled()) {
+            move(call, State.WAITING);
+        } else if (!first && ageMs(call) >= (call.isOfRun() ? GatewayBudget.FINAL_WITHIN_MS : OVERDUE_MS)) {
             move(call, State.OVERDUE);
         }
     }

@@ -100,17 +100,11 @@ public final class Failovers {
     }
 
     private boolean takesOver(int place, Checkout checkout, long nowMs) {
-        usable.set(
-                place,
-                usable.get(place)
-                        && gateways.at(place)
-                                        .budget()
-                                        .admit(
-                                                Work.FAILOVER,
-                                                1 + Crowd.capturesOf(checkout),
-                                                GatewayBudget.FINAL_WITHIN_MS,
-                                                nowMs)
-                                == null);
+        GatewayBudget budget = gateways.at(place).budget();
+        int calls = 1 + Crowd.capturesOf(checkout);
+        if (usable.get(place) && budget.admit(Work.FAILOVER, calls, GatewayBudget.FINAL_WITHIN_MS, nowMs) != null) {
+            usable.clear(place);
+        }
         return usable.get(place);
     }
 
