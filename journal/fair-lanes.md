@@ -17,17 +17,18 @@ All in the simulation. The first row is `InsistentBurstTest`, `RefusedTransfersT
 
 | | Old | Fair lanes |
 | --- | --- | --- |
-| Those 34 cases: runs that failed, of 204 | 14 | 1, [since mended](#what-failed-on-the-way) |
+| Those 34 cases: runs that failed, of 204 | 14 | None |
 | Of those, a burst at one call in two seconds | All 12, with 8 to 39 late | None |
 | 45 refunds get stuck amid a flow of 180 others: seeds in which over 18 were refused | 3 of 6, with 106 to 108 | None |
 | Eleven suites of `AdmissionSuites` and `waiting-crowd`, seeds 5001 to 5005 | None of 60 failed | None of 60 |
-| `brownout`: capacity used, and calls refused | 100 to 101%; 4.5 to 5.6% | 98 to 101%; 4.3 to 5.9% |
-| `payout-run`: spare calls taken, and calls refused | 98 to 104%; 3.2 to 4.6% | 96 to 105%; 3.7 to 4.8% |
-| `capture-burst`: calls refused | 3.7 to 4.8% | 3.5 to 6.5% |
-| `pending-payouts`: calls refused | 2.3 to 7.4% | **10.6 to 12.1%** |
+| `brownout`: capacity used, and calls refused | 100 to 101%; 4.5 to 5.6% | 100 to 101%; 4.8 to 5.8% |
+| `payout-run`: spare calls taken, and calls refused | 98 to 104%; 3.2 to 4.6% | 98 to 103%; 3.6 to 5.4% |
+| `capture-burst`: calls refused | 3.7 to 4.8% | 4.0 to 7.8% |
+| `pending-payouts`: calls refused | 2.3 to 7.4% | **10.6 to 11.1%** |
 | 1,000 nodes at 100 calls a second, half of which die: seeds that missed a limit | 2 of 5 | 2 of 8 |
 
-The suites' rows are from before the work on slow services, which those suites hardly meet. We didn't trace the loss in `pending-payouts`. Pending payouts
+The new design was tuned on the first row's seeds, and the old one only on seed 1, so that row flatters it. The suites' seeds had no part in any choice.
+We didn't trace the loss in `pending-payouts`. Pending payouts
 now show a pace, so they are accepted sooner, and their polls may fall together.
 
 **It isn't smaller.** The package grew from 2,799 lines to about 2,900, and the scheduler with `CallPlaces` from 524 to 637. The prototype was short because it
