@@ -81,9 +81,14 @@ public final class RaftCloseCalls implements Scenario {
     /** A vote arrives when its candidate stands again. The voter is free by then, and could elect another in that term. */
     private void voteOfAnEarlierTerm() {
         Machine old = stage.leader();
+        // If it were cut off in the middle of a round, it would never write this entry, and would rightly give its
+        // vote.
+        stage.letThrough(message -> message.entries().isEmpty());
+        saves.submit(old);
+        stage.next(message -> message.from() == old && !message.entries().isEmpty());
+
         List<PeerMessage> votes = new ArrayList<>();
         stage.letThrough(message -> !message.involves(old) && (message.kind() != VOTED || !votes.add(message)));
-        saves.submit(old);
         Machine candidate = stage.next(message -> message.kind() == VOTED && !message.involves(old))
                 .to();
         int term = replicaOf(candidate).term();
