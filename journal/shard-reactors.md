@@ -1,6 +1,6 @@
 # The shard reactors' cost, and the collector's pause
 
-**The aim was half of the shard side's CPU, and a pause under 8 ms. The CPU hardly moved.** The median pause at 25,000 a second on two-core nodes is now 8.1 ms, where it was about 25. That is two runs of different days, with other changes between them; only the table below parts the causes.
+**The aim was half of the shard side's CPU, and a pause under 8 ms. The CPU hardly moved.** The median pause at 25,000 a second on two-core nodes is now 8.1 and 7.4 ms in two runs, with the longest at 24 and 25. It was about 25 on another day, and other changes lie between; only the table below parts the causes.
 
 ## The problem
 
@@ -73,12 +73,13 @@ Two parts of the plan weren't built:
 
 ## What stands in the way
 
-`sale.json` at 25,000 on three two-core nodes, whole and with clean audits. The machine's other 16 CPUs had a load of 60 to 130, and shared its disk.
+`sale.json` at 25,000 on three two-core nodes, whole and with clean audits. The machine's other 16 CPUs shared its disk, and in the first two runs had a load of 60 to 130.
 
 | Build | Accepted | Added p50 / p99, ms | CPU a completed checkout, us | Seconds whose submits passed 100 ms at p99 |
 | --- | --- | --- | --- | --- |
 | 5a933237 | All | 48 / **400** | 221 | One, for a cause that we didn't find |
 | 5a933237 | All | 57 / **156** | 222 | One, in which a separate probe's sync took 197 ms |
+| With two rounds in flight, and other work of that half hour. The load had fallen to about 20 | All | 34 / 64, which passes | 214 | None |
 
 - **No hot spot is left.** On saturated nodes, a plain checkout's shard side is about 100 us. Gateway calls and the sagas' apply are about 22 each, and then come the ledger with 10, forwarding with 9, and the index and the history's writes with 8 each. Every further cut that we found is worth 1 or 2 us.
 - **Followers repeat the leader's work.** That is 27 us for a plain order, and about 50 for a realistic one. Only shipping the leader's results would remove it, and [that needs another failover](behind-the-commit.md#not-built).
