@@ -80,8 +80,16 @@ These are audited ramps of `sale-real.json` on three one-core nodes, in the orde
 | 7fee2846 | 13,167 | None |
 | All changes | 16,317 | 8,617 |
 | All but the compiler's priority | 15,583 | 8,250 |
+| All changes | 16,683 | 7,150 |
+| 0.6.0 | 13,167 | 7,167 |
+| All but the compiler's priority | 15,950 | 9,350 |
+| 7045da05 | 15,217 | 10,817 |
+| 7fee2846 | 16,833 | 9,833 |
 
-**The aim of 25,000 is missed by a third.** Without an audit, `sale.json` at 25,000 on three two-core nodes took 202 µs, with young pauses of mostly 10 to 17 ms.
+**The aim of 25,000 is missed by a third, and these ramps don't size the gain.** The old build's last run matched the new one's best, and the load of the machine's other CPUs wasn't the same from run to run.
+The compiler's priority won both of its pairs by 5% in capacity, and lost one of them in the rate within 100 ms.
+
+Without an audit, `sale.json` at 25,000 on three two-core nodes took 202 µs, with young pauses of mostly 10 to 17 ms.
 
 ## What stands in the way
 
