@@ -29,6 +29,11 @@ final class AppendPipeline {
         aheadUpTo = entry.index();
     }
 
+    /** The follower has the whole log, perhaps by an append that passed neither way. Otherwise no confirmation would go to it before the next heartbeat. */
+    void onCaughtUp(LogPosition last) {
+        sent = last;
+    }
+
     /** Returns whether the library's request must be sent. */
     boolean admit(AppendEntriesRequest request, boolean followsAnswer) {
         LogPosition end = RaftCodec.end(request);

@@ -115,6 +115,9 @@ final class Replication {
             return;
         }
         followers.acknowledged(from, response.getLastLogIndex(), loop.nowMs());
+        if (response.getLastLogIndex() == log.last().index()) {
+            pipelines.get(from).onCaughtUp(log.last());
+        }
         isTakingAnswer = true;
         member.handle(pipelines.get(from).onAppended(response));
         // After an answer that tells it nothing new, the library would leave the rest for its next heartbeat.
