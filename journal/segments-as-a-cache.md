@@ -78,9 +78,12 @@ Three nodes, the gateway and the load shared 16 cores with other work, which kep
 | `verify` | Passed | Passed |
 
 **Both runs failed their audit's `in_time` and their share of accepted submits.** The first did so in its middle, and the second mostly in its first 80 s, before anything was evicted. Both accepted everything for minutes while they evicted,
-and a run without a budget stalled in the same way. So the neighbours are the likely cause, but no quiet run has shown that. Two more runs were given up, at load averages of 110 and 130.
+and a run without a budget stalled in the same way. So the neighbours are the likely cause. Two more runs were given up, at load averages of 110 and 130.
 
 In one of those, sales were posted so late that their legs got keys, and the ledger's outlines kept 24% of its history. So an overload raises what never leaves.
+
+A last run had a load average of 20 to 40 (8302ce99, with `BUDGET=250MB WARM_S=30 HOLD_S=150 WINDOW_S=30` at 2,500 a second). **It refused nothing, and its audit was clean.** No node passed 261 MB while its history grew to 411, and
+the nodes made 28 fetches. Old orders were read in 2.7 ms at the median. An empty node listened after 2.0 s, and voted everywhere after 3.9. `verify` passed.
 
 **The run of 50 million checkouts in 4 GB wasn't made,** so neither was its comparison of latencies. By these sizes, about 2.1 GB of such a node could never leave.
 
