@@ -85,8 +85,9 @@ These are audited ramps of `sale-real.json` on three one-core nodes, in the orde
 | All but the compiler's priority | 15,950 | 9,350 |
 | 7045da05 | 15,217 | 10,817 |
 | 7fee2846 | 16,833 | 9,833 |
+| 7045da05 | 18,200 | 10,200 |
 
-**The aim of 25,000 is missed by a third, and these ramps don't size the gain.** The old build's last run matched the new one's best, and the load of the machine's other CPUs wasn't the same from run to run.
+**The aim of 25,000 is missed by over a quarter, and these ramps don't size the gain.** The ranges overlap, and the last pair differs by 8%. The load of the machine's other CPUs wasn't the same from run to run.
 The compiler's priority won both of its pairs by 5% in capacity, and lost one of them in the rate within 100 ms.
 
 Without an audit, `sale.json` at 25,000 on three two-core nodes took 202 µs, with young pauses of mostly 10 to 17 ms.
