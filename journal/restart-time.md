@@ -63,6 +63,20 @@ We suspected the rehearsal, whose low priority could hold a class's lock, of the
 **`marketplace.json`** once accepted only 4% in the 18 s after all nodes were killed. Its nodes are down for three of those, and it has no ahead-of-time cache. On the crowded machine we saw 13 s from their start to the first sale:
 2.5 for the JVM, 4.8 for 25 replicas' cold images and logs, and 5 for the comparison, which the hand-back restarted and which late captures kept extending. So by our reading it was the same wait, and the workload ends soon after it.
 
+## New seeds
+
+These ran after the changes above, from 61000001, 61001001 and 61003001. No seed lost anything or gave a wrong answer.
+
+| Suites | Seeds | Failed |
+| --- | --- | --- |
+| `close-calls`, `copies`, `five-copies` | 2,000 each | None |
+| `raft-close-calls` | 2,000 | Two, whose script cut the leader off before it had written its entry. With that mended, none of 2,000 |
+| `cut-off` | 2,000 | 61003542: a client got its 504 after 1,001 ms, where the limit is a second. It isn't fixed |
+| `dead-gateway` | 2,000 | 61003754: a node gave its leaders up for `slow_disk`, at 27 ms against 2, and the check blames the feed for any such thing. It isn't fixed |
+| `elections`, `faults` | 200, 150 | None |
+| `five-elections`, `five-close-calls`, `old-disks`, `five-old-disks`, `absences`, `cut-moves`, `forced-loss` | 100 each | None |
+| `five-cut-moves`, `new-addresses` | 60, 40 | None |
+
 ## Left to try
 
 | Option | Would save | Why not yet |
