@@ -1,7 +1,9 @@
 package pay.tessaly.backoffice.payouts;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.money.finance.Sweep;
+import pay.tessaly.money.journal.Draw;
 import pay.tessaly.money.journal.FundsSurvey;
 import pay.tessaly.money.journal.Holdings;
 
@@ -16,6 +18,11 @@ final class RunAllowance {
 
     /** Since when the same seller's payout has lacked its money. */
     private long shortSinceMs;
+
+    /** How long the last try for that payout took, and what this shard had lent to those with lower ids when it began. */
+    private long lastTryMs;
+
+    private long lentBelow;
 
     RunAllowance(Allowances allowances) {
         this.allowances = allowances;
@@ -40,17 +47,36 @@ final class RunAllowance {
 
     private void borrow(Sweep sweep, Sweep.Shortfall shortfall) {
         isBorrowing = true;
-        shortSinceMs = tried != null && tried.seller().equals(shortfall.seller()) ? shortSinceMs : nowMs();
+        boolean isRepeat = tried != null && tried.seller().equals(shortfall.seller());
+        shortSinceMs = isRepeat ? shortSinceMs : nowMs();
+        tryLoans(sweep, shortfall.lacking(), isRepeat ? lastTryMs : 0);
+    }
+
+    /**
+     * Two shards that are short at once may swap their last money again and again, while two sellers go unpaid. So one that has lent to a
+     * lower id since its last try first sits out for as long as that try took, and the other pays meanwhile.
+     */
+    private void tryLoans(Sweep sweep, List<Draw> lacking, long giveWayMs) {
+        long startMs = nowMs();
         allowances.survey("", survey -> {
             if (survey == null) {
                 endBorrowing(sweep, null);
-            } else {
-                allowances.borrow(
-                        survey,
-                        shortfall.lacking(),
-                        shortSinceMs,
-                        () -> allowances.survey("", after -> endBorrowing(sweep, after)));
+                return;
             }
+            long lentBefore = lentBelow;
+            lentBelow = survey.lentBelow(allowances.shard());
+            if (giveWayMs > 0 && lentBelow != lentBefore) {
+                allowances.reactor().loop().schedule(giveWayMs, () -> tryLoans(sweep, lacking, 0));
+                return;
+            }
+            allowances.borrow(
+                    survey,
+                    lacking,
+                    shortSinceMs,
+                    () -> allowances.survey("", after -> {
+                        lastTryMs = nowMs() - startMs;
+                        endBorrowing(sweep, after);
+                    }));
         });
     }
 

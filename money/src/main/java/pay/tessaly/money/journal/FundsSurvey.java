@@ -40,6 +40,14 @@ public record FundsSurvey(SortedMap<Integer, ShardFunds> byShard, int gateways, 
         return draws.size() == 1 && amount <= own.payable() ? choice.shortfall(draws) : List.of();
     }
 
+    /** All that the shard has ever lent to those with lower ids. */
+    public long lentBelow(int shard) {
+        return at(shard).lent().stream()
+                .filter(each -> each.shard() < shard)
+                .mapToLong(Loans.Total::amount)
+                .sum();
+    }
+
     private ShardFunds at(int shard) {
         return requireNonNull(byShard.get(shard));
     }
