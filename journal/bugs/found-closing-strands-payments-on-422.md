@@ -12,4 +12,4 @@
 
 **Since 0.7.** Closings are [stated](../stated-account.md) or never used, so no call falls back to the bounds.
 
-**Test.** `StatedClosingTest.aPayoutWhoseClosingsAreRefusedIsNeverMadeTwice`.
+**Test.** `StatedClosingTest.aPayoutWhoseClosingsAreRefusedAwaitsAnOperator`.

@@ -21,4 +21,4 @@ Our first fix never believed such a feed. A backup that was restored beside a ne
 The spell was at first part of `careless-feed-reconcile`. That found a reader which never came back from its longest pause, since each first request after one was cut. Such tries now come in pairs.
 Two of 24 seeds still failed. In one, a feed that gives ten rows a second didn't make up for the spell within the suite's minute. In the other, the reader was replaced within a second of first seeing rows, and the next one took the feed for new. That was [a bug of its own](new-reader-takes-emptied-feed-for-new.md).
 
-**Test.** `EmptiedFeedTest`, `FeedReaderTest.pagesThatAreAllCutShowNoEarlyEnd` and `anAdapterThatHasLostItsLastRowsShowsNoEndFromThenOn`, and the suite `emptied-feed-reconcile`, which finds the planted `emptied-feed-is-the-end`. `ForeignRowsTest.aRowThatIsOnlyWithheldOpensNoBreak` is expected to fail.
+**Test.** `EmptiedFeedTest`, `FeedReaderTest.pagesThatAreAllCutShowNoEarlyEnd` and `anAdapterThatHasLostItsLastRowsShowsNoEndFromThenOn`, and the suite `emptied-feed-reconcile`, which finds the planted `emptied-feed-is-the-end`. `WithheldFeedTest` has the withheld rows.

@@ -7,6 +7,7 @@
 **Cause,** as the simulation showed it. A replica that has moved starts in doubt until its leader answers. The leader counted each doubt for a second, and took two for a majority that had restarted.
 The real run's logs don't record the doubts, so we can't prove that its shard took the same path.
 
-**Fix.** A newcomer that has all the promises of a running host says so, and isn't counted. To its peers that is as if the old host had fallen silent, which is always allowed.
+**Fix.** A newcomer that has all the promises of an assured host says so, and isn't counted. To its peers that is as if the old host had fallen silent, which is always allowed.
+The first fix spared the heir of any running host. A model-run review saw that two replicas on old disks could then have shed their doubt by moving, so the hand-over now says whether the host was assured.
 
 **Test.** `SuccessiveMovesTest`.

@@ -4,6 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static pay.tessaly.cli.Patience.answerTo;
 import static pay.tessaly.cli.Patience.finalAnswerTo;
 
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -18,12 +21,15 @@ import org.junit.jupiter.api.io.TempDir;
 import pay.tessaly.cli.local.AdminClient;
 import pay.tessaly.cli.local.Folders;
 import pay.tessaly.cli.local.LocalNode;
+import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.store.ShardFiles;
 
 /** Old checkouts leave real disks for a real bucket, and can still be used. The simulation does the same under faults. */
 class TieringIT {
     /** Of 3.7 KB each, so that every shard fills a segment. */
     private static final int FILLERS = 4500;
+
+    private static final long SEGMENT_KIB = ArchiveSetting.SEGMENT_BYTES / 1024;
 
     private static final String LARGE_ORDER = """
         {"shopper": "u", "currency": "USD", "payment_method": "tok_decline", "legs": %s}""".formatted(IntStream.range(10, 60)
@@ -97,6 +103,21 @@ class TieringIT {
                             && startsOfHistory(files.resolve("segments"))
                                     .findAny()
                                     .isEmpty());
+        }
+        SmallCluster.await(
+                node.name() + " frees its space",
+                () -> historyKib(node, "--apparent-size") - historyKib(node, "") > 2.9 * SEGMENT_KIB);
+    }
+
+    private static long historyKib(LocalNode node, String option) throws IOException {
+        Process du = new ProcessBuilder(
+                        "sh",
+                        "-c",
+                        "du -ck " + option + " \"$0\"/shards/*/history | tail -n 1 | cut -f 1",
+                        node.data().toString())
+                .start();
+        try (InputStream total = du.getInputStream()) {
+            return Long.parseLong(new String(total.readAllBytes(), StandardCharsets.UTF_8).strip());
         }
     }
 

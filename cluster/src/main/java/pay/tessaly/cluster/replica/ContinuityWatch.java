@@ -79,7 +79,7 @@ final class ContinuityWatch implements Continuity {
     /** Whether it has seen for itself that a majority can't vouch for the past. Every peer that hears so falls into doubt too. */
     private boolean knowsOfGap;
 
-    /** Whether its doubt is only that of a newcomer with all that a running host had. Such a doubt is no sign of a restart. */
+    /** Whether its doubt is only that of a newcomer with all that an assured host had. Such a doubt is no sign of a restart. */
     private boolean hasOnlyMoved;
 
     private boolean hasStarted;
@@ -96,6 +96,11 @@ final class ContinuityWatch implements Continuity {
         rollbacks = shared.rollbacks();
         warmUp = shared.warmUp();
         this.shard = shard;
+    }
+
+    /** The slot's last host has handed over all its promises. If that was in doubt itself, this replica's doubt counts in its place. */
+    void succeed(HandoffState lastHost) {
+        hasOnlyMoved = lastHost.wasAssured() && !hasStarted;
     }
 
     /** An operator has given the name under which this replica's last run was stuck. */
@@ -117,9 +122,9 @@ final class ContinuityWatch implements Continuity {
             accept();
         } else if (isWhole || areEnoughAssured()) {
             state = State.ASSURED;
+            hasOnlyMoved = false;
         } else {
             warmUp.onJointStart();
-            hasOnlyMoved = passed.isWaived();
             doubt(passed.restsOnReports());
         }
     }

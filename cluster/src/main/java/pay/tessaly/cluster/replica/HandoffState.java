@@ -13,7 +13,11 @@ import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.QuorumMark;
 import pay.tessaly.cluster.store.ShardLog;
 
-/** All that a replica had promised when it gave up its assignment for good: its term, the epochs and claims it knew, and its log's end. */
+/**
+ * All that a replica had promised when it gave up its assignment for good: its term, the epochs and claims it knew, and its log's end.
+ *
+ * @param wasAssured whether it had no doubt about the shard's past: see {@link ContinuityWatch}. Never below V0_7
+ */
 record HandoffState(
         int replicaId,
         int epoch,
@@ -22,7 +26,8 @@ record HandoffState(
         List<Long> claims,
         LogPosition applied,
         List<LogItem> unapplied,
-        QuorumMark mark)
+        QuorumMark mark,
+        boolean wasAssured)
         implements Encodable {
     /** It has to fit in a packet. A replica that is further behind leaves none. */
     private static final int MAX_BYTES = 4 << 20;
@@ -36,7 +41,12 @@ record HandoffState(
         List<Integer> epochs = IntStream.range(0, replicas).mapToObj(log::epoch).toList();
         return unapplied.stream().mapToLong(item -> item.batch().length).sum() > MAX_BYTES
                 ? null
-                : new HandoffState(replicaId, epoch, log.term(), epochs, claims, log.applied(), unapplied, log.mark());
+                : new HandoffState(
+                        replicaId, epoch, log.term(), epochs, claims, log.applied(), unapplied, log.mark(), false);
+    }
+
+    HandoffState assured() {
+        return new HandoffState(replicaId, epoch, term, epochs, claims, applied, unapplied, mark, true);
     }
 
     /** What an old host's disk has of the assignment that it gave up, even after a restart. Null if it knows that it lacks some. */
@@ -88,7 +98,12 @@ record HandoffState(
 
     @Override
     public void write(Encoder out) {
-        if (claims.stream().anyMatch(claim -> claim != Claim.UNNUMBERED)) {
+        if (wasAssured) {
+            FeatureLevel.V0_7
+                    .writeMark(out)
+                    .list(claims, (each, to) -> to.number(each))
+                    .flag(true);
+        } else if (claims.stream().anyMatch(claim -> claim != Claim.UNNUMBERED)) {
             FeatureLevel.V0_6.writeMark(out).list(claims, (each, to) -> to.number(each));
         }
         out.number(replicaId).number(epoch).number(term).list(epochs, (each, to) -> to.number(each));
@@ -97,7 +112,9 @@ record HandoffState(
     }
 
     static HandoffState read(Decoder in) {
-        List<Long> claims = FeatureLevel.readMark(in).atLeast(FeatureLevel.V0_6) ? in.list(Decoder::number) : List.of();
+        FeatureLevel form = FeatureLevel.readMark(in);
+        List<Long> claims = form.atLeast(FeatureLevel.V0_6) ? in.list(Decoder::number) : List.of();
+        boolean wasAssured = form.atLeast(FeatureLevel.V0_7) && in.flag();
         return new HandoffState(
                 in.count(),
                 in.count(),
@@ -106,6 +123,7 @@ record HandoffState(
                 claims,
                 LogPosition.read(in),
                 in.list(LogItem::read),
-                QuorumMark.read(in));
+                QuorumMark.read(in),
+                wasAssured);
     }
 }

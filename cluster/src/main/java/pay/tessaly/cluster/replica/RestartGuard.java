@@ -39,7 +39,6 @@ final class RestartGuard {
     private RestartVerdict.@Nullable Halt halt;
     private boolean reached;
     private boolean restsOnReports;
-    private boolean isWaived;
     private boolean inherited;
     private boolean isInheritanceDurable;
     private boolean hasPaused;
@@ -147,13 +146,8 @@ final class RestartGuard {
 
     /** The log holds all that the replica's last host had promised, so there is nothing to ask. */
     void waive() {
-        isWaived = true;
         floor = log.last();
         halt = null;
-    }
-
-    boolean isWaived() {
-        return isWaived;
     }
 
     /** The log has what the last host's disk had. That disk may be old like any other, so the peers are still asked. */

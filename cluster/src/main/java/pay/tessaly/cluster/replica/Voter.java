@@ -94,6 +94,7 @@ final class Voter implements Consensus.Owner {
                 && handoffState.bequeathTo(log)
                 && claim.succeed(handoffState.claim())) {
             guard.waive();
+            continuity.succeed(handoffState);
         } else if (handoffState.mergeInto(log) && worth != Heir.Worth.ENTRIES) {
             guard.onInherited();
         }
@@ -117,9 +118,11 @@ final class Voter implements Consensus.Owner {
         admission.retire();
         shared.rollbacks().set(shardId, false);
         pause();
-        return guard.hasReachedFloor()
+        HandoffState left = guard.hasReachedFloor()
                 ? HandoffState.of(replicaId, epoch, claim.number(), shard().replicas(), log)
                 : null;
+        boolean mayTell = reactor.view().newest().featureLevel().atLeast(FeatureLevel.V0_7);
+        return left != null && mayTell && continuity.isAssured() ? left.assured() : left;
     }
 
     /** Whether another run has claimed its slot. It then takes no part any more. */
