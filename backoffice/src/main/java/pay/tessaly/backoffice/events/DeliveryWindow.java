@@ -164,7 +164,10 @@ final class DeliveryWindow {
         boolean takesNothing = wasNotSent || status == 429;
         boolean isUnavailable = takesNothing || status == 0 || (status >= 502 && status <= 504);
         if (takesRetries() && isUnavailable) {
-            long pauseMs = Pauses.afterMs(pauses++);
+            // After timeouts the retries start from one at a time, so the longest pause on top would keep a receiver
+            // that is back waiting for over a minute.
+            long pauseMs =
+                    Math.min(Pauses.afterMs(pauses++), status == 0 && !wasNotSent ? Pauses.MAX_MS / 2 : Pauses.MAX_MS);
             retriesPausedUntilMs = loop.nowMs() + loop.random().nextLong(pauseMs / 2, pauseMs);
         } else if (takesRetries() && wasRetry) {
             retriesPausedUntilMs = loop.nowMs() + GAP_MS;
