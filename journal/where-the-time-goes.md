@@ -75,6 +75,44 @@ A run took turns of 6 s with each switch. These are the typical waits of each tu
 - Half as many reactors took a third less CPU on 6 × 8 (424 µs against 642), and 18% less on 3 × 4 (176 against 213), with no shorter wait. They would also halve what a node can carry, so the default stays.
 - The full collections came from a young space of a fixed size, beside about 30 MB of live heap for each replica. It may now shrink (abe6fdcf).
 
+## After: 1c6ab4e8
+
+This build has the changes of [the fronts](front-cpu.md) and [the shard reactors](shard-reactors.md), pinning, and [dialling ahead](dialling-ahead.md). **Its machines were others, and worse, so the two tables don't compare builds.**
+The least round trip was 3 ms, which makes the limit 26 ms. The hosts took up to 3.3 of a server's eight cores, and up to 2.6 of a tool's four. This time the indexes were padded to those of 300 million checkouts.
+
+The zone was down from second 202 to 302, and that run's audit was clean. The 3 × 4 column is the middle one of three runs, whose audits were stopped before they had read the whole ledger.
+
+| Typical / slowest, ms | Limit | 3 × 4 | 6 × 8: the burst of 40,000 | The plateau of 25,000 | A zone down | It returns |
+| --- | --- | --- | --- | --- | --- | --- |
+| The client, the node and the leader, both ways | 3 | 66 / 2,871 | 34 / 78 | 26 / 102 | 20 / 48 | 14 / 55 |
+| To the gateway and back, twice | 6 | 116 / 230 | 30 / 350 | 20 / 202 | 44 / 85 | 27 / 108 |
+| Waiting for four rounds to start | 0 | 130 / 243 | 21 / 67 | 15 / 74 | 41 / 184 | 19 / 98 |
+| The four rounds | 14 | 164 / 269 | 50 / 111 | 41 / 153 | 89 / 308 | 48 / 173 |
+| The outbox, and the ledger and back | 3 | 121 / 287 | 27 / 62 | 19 / 325 | 32 / 133 | 22 / 73 |
+| **All** | **26** | **597 / 3,900** | **162 / 668** | **121 / 856** | **226 / 758** | **130 / 507** |
+| Accepted | | 99.85% | All | All | All | All |
+
+| What a thread did, in % of its time | On a CPU | Queued for one | Of those two: in sockets; in files | Stopped for the collector | Waiting for work |
+| --- | --- | --- | --- | --- | --- |
+| 3 × 4: a shard reactor | 48 | 23 | 7; 3 | 2 | 26 |
+| A front reactor | 34 | 37 | 23; 0 | 2 | 27 |
+| 6 × 8, plateau: a shard reactor | 34 | 12 | 9; 1 | 1 | 65 |
+| A front reactor | 23 | 16 | 9; 0 | 1 | 72 |
+
+- **The three small machines were full.** One or two had under 0.1 cores idle, and those led nearly all of the slowest checkouts, which were refused once and sent again. The other two runs had 371 / 3,776 and 650 / 3,872.
+  The nodes took 259 to 262 µs, and the floor 114 and 116. That is 2.3 times, as before.
+- We suspected the compiler's new low priority, and ran three builds in turn, twice, without audits. The median of each second's p99 for a submit was 582 and 424 ms as built, 836 and 504 with the old priority, and 627 and 500 for 22036d64. So the machines were the cause.
+- **The large cluster's tail followed its hosts.** The two nodes that led most of the slowest checkouts in the burst, and on the plateau, were losing 1.5 to 3.3 cores. One node led most of those in the outage and after it.
+- The outage no longer brought full collections or a held shard, and no window lost a checkout.
+- The burst's slowest checkouts still spend half of their time in the gateway's hop, so dialling ahead didn't remove that. The simulator's cold code is the suspect that is left.
+- The padded indexes' effect can't be told from the hosts'. The audit took 881 s.
+
+## What stands in the way
+
+- **A checkout's own work.** Three nodes take 2.3 times the floor's CPU. Followers repeat 27 to 50 µs of it, and the profiles show almost nothing else above 2 µs that can be cut alone. At 25,000 a second, four such cores are then 85% full or more, and every hop queues.
+- **The slowest machine.** A checkout needs about five shards' leaders and a follower of each, so one starved machine sets the p99 of all. Nothing moves leaders off a machine that is only somewhat slower.
+- **Packets,** on large clusters of these machines: see below.
+
 ## More machines
 
 **The question.** Does a node's cost for a checkout survive the fan-out of 24 machines of four cores, at 200,000 a second? That is the rate for each node that three of them carry.
