@@ -2,6 +2,7 @@ package pay.tessaly.cluster.store;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -108,28 +109,40 @@ public final class ColdTier {
      * @param then told whether that worked
      */
     public void bringBack(long position, Consumer<Boolean> then) {
+        fetchInto(new SegmentDraft(position, SegmentDraft.blockBytes(segmentBytes)), position, then);
+    }
+
+    /** Outlines end where the store's objects do. So a segment may need several, or it would differ from its peers' file. */
+    private void fetchInto(SegmentDraft draft, long from, Consumer<Boolean> then) {
         Consumer<String> onFailure = _ -> then.accept(false);
+        Consumer<Optional<SegmentDraft.Finished>> goOn =
+                full -> full.ifPresentOrElse(made -> save(made, then), () -> fetchInto(draft, from, then));
         jobs.attempt(
-                () -> outlines().at(position),
+                () -> outlines().at(draft.to()),
                 outline -> fetchWhole(
                         outline,
-                        records -> jobs.get(() -> seal(outline, position, records), made -> {
-                            jobs.runInTurn(() -> file.get().segments().writeDraft(made.id(), made.parts()));
-                            jobs.get(() -> file.get().publish(made.id()), then);
-                        }),
+                        records -> jobs.attempt(() -> fill(draft, from, outline, records), goOn, reporting(onFailure)),
                         onFailure),
                 reporting(onFailure));
     }
 
-    /** A restored history's segments may end elsewhere than its outlines, so this fills only the gap. */
-    private SegmentDraft.Finished seal(Outline outline, long from, byte[] records) {
+    /** Adds an outline's records, and after the last outline the rest of a lost segment. Empty if it needs the next outline. */
+    private Optional<SegmentDraft.Finished> fill(SegmentDraft draft, long from, Outline outline, byte[] records) {
         List<SegmentId> next = file.get().segments().from(from + 1, 1);
-        SegmentDraft draft = new SegmentDraft(from, SegmentDraft.blockBytes(segmentBytes));
-        draft.add(
-                records,
-                (int) (from - outline.from()),
-                next.isEmpty() ? outline.to() : next.getFirst().from());
-        return draft.finish();
+        long gapEnd = next.isEmpty()
+                ? Math.max(outline.to(), outlinedEnd())
+                : next.getFirst().from();
+        long reach = Math.min(SegmentDraft.reach(from, segmentBytes), gapEnd);
+        draft.add(records, (int) (draft.to() - outline.from()), reach);
+        while (draft.to() < reach && draft.to() >= outlinedEnd()) {
+            draft.add(file.get().records(draft.to(), gapEnd, HistoryFile.MAX_RECORD_BYTES), 0, reach);
+        }
+        return draft.to() < reach ? Optional.empty() : Optional.of(draft.finish());
+    }
+
+    private void save(SegmentDraft.Finished made, Consumer<Boolean> then) {
+        jobs.runInTurn(() -> file.get().segments().writeDraft(made.id(), made.parts()));
+        jobs.get(() -> file.get().publish(made.id()), then);
     }
 
     /** All records that an outline stands for, from a store or a peer. */

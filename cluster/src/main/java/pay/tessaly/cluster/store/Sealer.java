@@ -71,11 +71,19 @@ final class Sealer {
         long reach = SegmentDraft.reach(from, segmentBytes);
         List<SegmentId> next = segments.from(from, 1);
         long gapEnd = next.isEmpty() ? Long.MAX_VALUE : next.getFirst().from();
+        if (!next.isEmpty() && followsLacking(from)) {
+            return;
+        }
         // A gap may be a lost segment, which mustn't wait for the history to grow.
         if (Math.min(reach, gapEnd) <= checkpointedEnd
                 && (!next.isEmpty() || (isAllowed && reach <= historyEnd - unsealedBytes))) {
             seal(from, Math.min(reach, gapEnd), Math.min(checkpointedEnd, gapEnd));
         }
+    }
+
+    /** A gap there may be the rest of a lost segment. If it were sealed alone, the whole file could never come back. */
+    private boolean followsLacking(long position) {
+        return position > file.get().outlines().evictedEnd() && file.get().isAbsent(position - 1);
     }
 
     /** @param upTo the end of a record, no earlier than {@code reach} */
