@@ -122,9 +122,19 @@ public final class CallDispatcher {
             int attemptsBefore = call.ref().attempt() - 1;
             long delayMs = attemptsBefore == 0 ? 0 : RetrySchedule.pauseMs(attemptsBefore - 1, loop.random());
             InFlightCall unused = addUnused(call);
+            unused.isShortOfTime = followsOutwaitedKey(call.ref());
             switchWitness.opened(call, unused.scheduler.place());
             gate.start(unused, call.ref(), delayMs);
         }
+    }
+
+    /** An attempt opens before the last one is settled. */
+    private boolean followsOutwaitedKey(OperationRef ref) {
+        if (ref.kind() != OperationRef.Kind.AUTHORIZATION || ref.attempt() == 1) {
+            return false;
+        }
+        InFlightCall last = find(new OperationRef(ref.kind(), ref.owner(), ref.part(), ref.attempt() - 1));
+        return last != null && last.wasOutwaited();
     }
 
     /** Starts a call that this leader opened and held back. The next leader must no longer hear that it is unsent. */

@@ -10,7 +10,7 @@ import pay.tessaly.money.saga.OperationRef;
  * If all did, they would all still be waiting when a silent one came back.
  */
 public final class CallTimeouts {
-    private static final long MIN_MS = 5000;
+    static final long MIN_MS = 5000;
 
     /** A call that is lost as an outage ends may need 35 s more to prove its key dead, and must still end within the minute. */
     private static final long MAX_MS = 20_000;

@@ -44,6 +44,9 @@ final class InFlightCall extends PackedCall {
     /** Someone may have kept this object, so it never becomes one of the {@link RestingCalls}. */
     boolean staysAwake;
 
+    /** An authorization whose last key was {@linkplain #wasOutwaited outwaited}, which leaves it no time for a long timeout. */
+    boolean isShortOfTime;
+
     /** Its link in the {@link CallTable}. */
     @Nullable
     InFlightCall nextOfKey;
@@ -98,6 +101,7 @@ final class InFlightCall extends PackedCall {
     /** Whether {@link #woken} and {@link #restoreSuccess} can make this call again: its first copy is all that has happened to it, or has just succeeded. */
     boolean mayRest() {
         return !staysAwake
+                && !isShortOfTime
                 && isOfSale()
                 && requests == 1
                 && doubt == null
@@ -432,6 +436,14 @@ final class InFlightCall extends PackedCall {
                 && !over
                 && !shown
                 && (doubt == null || !doubt.safety().hasUnansweredCopy());
+    }
+
+    /** Whether this authorization's key has been proved dead by a wait that took half of the checkout's minute. */
+    boolean wasOutwaited() {
+        return proposed != null
+                && proposed.result() == Outcome.Result.KEY_DEAD
+                && !scheduler.gateway().profile().has(GatewayProfile.Feature.CLOSES_KEYS)
+                && ageMs(call()) >= CallTimeouts.LONGEST_MS;
     }
 
     /** See {@link CallSafety#mayHaveRun}. */

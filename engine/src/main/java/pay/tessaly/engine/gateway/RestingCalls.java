@@ -68,6 +68,9 @@ final class RestingCalls implements Gateway.Listener {
             addRow(call, AWAKE, number);
         }
         sweepSoon();
+        if (call.isShortOfTime) {
+            dispatcher.loop().schedule(CallTimeouts.MIN_MS, () -> timeOutEarly(call.key, number));
+        }
         long ticket = (long) call.key << Integer.SIZE | Integer.toUnsignedLong(number);
         Runnable endSpan = scheduler.meters().tracer().gatewayCall(terms.ref());
         Gateway.Listener listener = endSpan == null
@@ -92,10 +95,7 @@ final class RestingCalls implements Gateway.Listener {
     public void onAnswer(long ticket, GatewayResult answer) {
         int key = (int) (ticket >> Integer.SIZE);
         int number = (int) ticket;
-        int row = rows.first(key);
-        while (row != CallRows.NONE && rows.contents(row).fixed32() != number) {
-            row = rows.next(row);
-        }
+        int row = rowOf(key, number);
         boolean isInTime = row != CallRows.NONE;
         InFlightCall call = isInTime && rows.mark(row) != AWAKE ? unpack(key, row) : awake.remove(number);
         if (isInTime) {
@@ -106,6 +106,24 @@ final class RestingCalls implements Gateway.Listener {
         if (call.isGathered && call.success != null && call.mayRest()) {
             table.remove(call);
             addRow(call, GATHERED, number);
+        }
+    }
+
+    private int rowOf(int key, int number) {
+        int row = rows.first(key);
+        while (row != CallRows.NONE && rows.contents(row).fixed32() != number) {
+            row = rows.next(row);
+        }
+        return row;
+    }
+
+    /** For a call that is awake. Its copy is listened to for as long as any other, so a slow answer still counts. */
+    private void timeOutEarly(int key, int number) {
+        int row = rowOf(key, number);
+        if (row != CallRows.NONE) {
+            rows.remove(key, row);
+            scheduler.firstCopies().timedOut();
+            awake.get(number).timeOut();
         }
     }
 
