@@ -75,3 +75,8 @@ stayed between 42 and 80 in each minute that we looked at, and all was final 60 
 The other late payments in the known defects come from a fault that is still going on. [Passed shoppers](bugs/passed-shoppers-wait-minutes.md) need more calls than the fallen rate allows in a minute.
 [A repeat](bugs/repeat-gets-429.md) can't be told from a new order without the shard that is overloaded. A payout that names no gateway must hear from every ledger shard, since the silent one may have the
 bank transfer that emptied a gateway (`GatewayFundsTest.aShardThatIsSilentDoesNotCountAsEmpty`).
+
+## On real processes
+
+At 4f5fc4a0, the brownout with node faults passed at 25,000 a second on 12 cores, and all was final 25.6 s after the heal. That was one run, beside other clusters.
+`far-apart.json` at 500 added 179 and 171 ms at p99, in turn with 256 and 214 for 0.6.0, whose runs waited longer for the host.

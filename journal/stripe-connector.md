@@ -117,3 +117,13 @@ moved once. `QuietStripeTest` repeats that over three days, with the nodes down 
 - If the log's shard goes back to an older disk than another shard, late rows may be numbered differently the second
   time. That should show as breaks, and has no test.
 - Only the node's log says that a run waits for pending money.
+
+## At 2,000 a second
+
+Each workload ran once with `--stripe-unlimited --base 2000` at 4f5fc4a0, on six cores and four for the tools, beside another cluster on the same disk. **All three failed, and none is traced.** No promise but these was broken.
+
+| Workload | Broken | Missed |
+| --- | --- | --- |
+| `faults.json` | `in_time`: three refunds were still pending | |
+| `marketplace.json` | `in_time` 16 times, and `meaning` 15 times. The first examples were canceled orders that still read `compensating`, one of them with no hold left. `clearing`: reconciliation never came to rest, though its totals matched and it had no break | The last final state took 61 s |
+| `brownout.json` | `clearing`: 18,166 rows were still in flight, with matching totals and no break | The p99 of submits was 525 ms (500), and of reads 650 (250) |
