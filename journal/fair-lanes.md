@@ -80,3 +80,11 @@ bank transfer that emptied a gateway (`GatewayFundsTest.aShardThatIsSilentDoesNo
 
 At 4f5fc4a0, the brownout with node faults passed at 25,000 a second on 12 cores, and all was final 25.6 s after the heal. That was one run, beside other clusters.
 `far-apart.json` at 500 added 179 and 171 ms at p99, in turn with 256 and 214 for 0.6.0, whose runs waited longer for the host.
+
+## The values in 0.7.0
+
+Busy lanes share the rate by weight: captures 40, checkouts 25, reads of challenges 20, voids, refunds and single payouts 8 each, polls 5 and payout runs 2.
+The queue rule's patience is 2 s, but 1 s for manual captures and 0.5 s for runs. The window is 12 s in place of 7.5 once an outage is over. While payments wait, the settlement feed gets at most a fifth of the rate.
+
+With no declared rate, refunds, payouts, cancels and manual captures start at 21 open calls of each kind, and 7 on a node. A request waits up to 2.5 s for that to grow, and then gets 429.
+A payout run starts at 10 payouts a second on each node. While most replicas of a shard are out of reach, the silent nodes keep their part of a declared rate.

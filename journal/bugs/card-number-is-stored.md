@@ -26,3 +26,6 @@ and 24 digits too, where no barcode has to pass. `CardNumbersTest.aBarcodesCheck
 **Cost.** A value such as `order-4000123412341234`, with a dash, may be refused where it passed before.
 
 **Test.** `CardNumbersTest.aCardNumberIsFoundHoweverItIsWritten`.
+
+**What passes in 0.7.0.** A few cards have the 13, 14 or 19 digits of a barcode or an id, or 20 with their expiry. In a reason or a note, such a number passes if it has a barcode's length and check digit,
+or follows a word that names it. In `metadata`, a name such as `tracking` does as well, but not one such as `note` or `comment`. A seller who has an account keeps its id, and an operator's URLs, secrets and gateway references are taken as they are.
