@@ -20,6 +20,7 @@
     <module>api</module>
     <module>node</module>
     <module>testing/gateway-simulator</module>
+    <module>daemon</module>
     <module>testing/load</module>
     <module>testing/simulation</module>
     <module>client</module>
@@ -118,6 +119,11 @@
       <dependency>
         <groupId>pay.tessaly</groupId>
         <artifactId>tessaly-node</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>pay.tessaly</groupId>
+        <artifactId>tessaly-daemon</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

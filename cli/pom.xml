@@ -21,7 +21,7 @@
   <dependencies>
     <dependency>
       <groupId>pay.tessaly</groupId>
-      <artifactId>tessaly-node</artifactId>
+      <artifactId>tessaly-daemon</artifactId>
     </dependency>
     <dependency>
       <groupId>pay.tessaly</groupId>

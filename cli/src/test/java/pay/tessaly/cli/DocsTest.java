@@ -49,7 +49,7 @@ class DocsTest {
         List<Path> sources = new ArrayList<>(files("deploy", ""));
         sources.addAll(files("journal", ".md"));
         sources.addAll(files("console/src", ".js"));
-        for (String module : List.of("cluster", "engine", "backoffice", "api", "node", "cli", "client")) {
+        for (String module : List.of("cluster", "engine", "backoffice", "api", "node", "daemon", "cli", "client")) {
             sources.addAll(files(module + "/src/main", ".java"));
         }
         for (Path source : sources) {

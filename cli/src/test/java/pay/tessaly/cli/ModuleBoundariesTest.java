@@ -96,6 +96,11 @@ class ModuleBoundariesTest {
     }
 
     @Test
+    void aNodesProcessNeedsNoLoadGeneratorOrBenchmark() {
+        forbid(new String[] {"pay.tessaly.daemon..", GATEWAY, STRIPE}, LOAD, "pay.tessaly.cli..");
+    }
+
+    @Test
     void onlyTheWiringKnowsStripe() {
         forbid(
                 new String[] {

@@ -14,7 +14,7 @@ import pay.tessaly.cli.local.LocalNode;
 import pay.tessaly.cli.local.Ports;
 import pay.tessaly.cli.local.Proc;
 import pay.tessaly.cli.local.Secrets;
-import pay.tessaly.cli.rehearsal.RehearsingNodeCommand;
+import pay.tessaly.daemon.rehearsal.RehearsingNodeCommand;
 
 class RehearsalIT {
     /** How far it gets depends on how crowded the machine is. {@code RehearsalTest} plays one that sells. */
@@ -27,7 +27,7 @@ class RehearsalIT {
                 node -> new LocalCluster.Extras(
                         List.of(),
                         Map.of(
-                                LocalCluster.REHEARSAL_VARIABLE,
+                                RehearsingNodeCommand.VARIABLE,
                                 node == 0 ? "on" : "off",
                                 "TPAY_JAVA_OPTS",
                                 "-XX:ActiveProcessorCount=2")),

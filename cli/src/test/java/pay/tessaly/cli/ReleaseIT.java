@@ -3,6 +3,8 @@ package pay.tessaly.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,12 +12,16 @@ import java.nio.file.PathMatcher;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.jar.JarFile;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import pay.tessaly.cli.bench.BenchCommand;
+import pay.tessaly.load.LoadCommand;
+import pay.tessaly.node.NodeCommand;
 
 @Alone
 class ReleaseIT {
@@ -66,6 +72,29 @@ class ReleaseIT {
                 .filteredOn(jar -> !jar.toString().startsWith("tessaly-"))
                 .allMatch(jar -> noted.stream().anyMatch(row -> row.matches(jar)), "in THIRD-PARTY.md");
         assertThat(unpacked.resolve("licenses/jackson-core/LICENSE")).content().contains("Apache License");
+    }
+
+    @Test
+    void aNodesClassPathHasNoLoadGeneratorOrBenchmark() throws Exception {
+        Map<String, String> environment =
+                Map.of("TPAY_LIB", "", "TPAY_JAVA_OPTS", "-XshowSettings:properties -XX:-AlwaysPreTouch");
+        String said = Tpay.startProgram(unpacked.resolve("tpay").toString(), folder, environment, "node", "--help")
+                .expectExit(0);
+        Path daemon = unpacked.toRealPath().resolve("lib/tessaly-daemon.jar");
+        assertThat(said).contains("java.class.path = " + daemon + "\n    java.class.version", "Run one node");
+
+        try (var jar = new JarFile(daemon.toFile())) {
+            assertThat(jar.getManifest()
+                            .getMainAttributes()
+                            .getValue("Class-Path")
+                            .split(" "))
+                    .allSatisfy(name -> assertThat(daemon.resolveSibling(name)).exists());
+        }
+        try (var loader = new URLClassLoader(new URL[] {daemon.toUri().toURL()}, null)) {
+            assertThat(List.of(NodeCommand.class, LoadCommand.class, BenchCommand.class))
+                    .filteredOn(type -> loader.findResource(type.getName().replace('.', '/') + ".class") != null)
+                    .containsExactly(NodeCommand.class);
+        }
     }
 
     @Test

@@ -6,7 +6,7 @@ import pay.tessaly.cli.local.CpuSet;
 import pay.tessaly.cli.local.LocalCluster;
 import pay.tessaly.cli.local.LocalNode;
 import pay.tessaly.cli.local.Proc;
-import pay.tessaly.cli.rehearsal.RehearsingNodeCommand;
+import pay.tessaly.daemon.rehearsal.RehearsingNodeCommand;
 
 /** A node with no core to spare needs minutes under load to compile its code. This gets it there sooner. */
 final class WarmUp {

@@ -22,13 +22,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.Founding.Shape;
+import pay.tessaly.daemon.rehearsal.RehearsingNodeCommand;
 import pay.tessaly.http.Trust;
 
 /** A simulated gateway and some nodes, each a process of its own that dies with this one. */
 public final class LocalCluster implements Closeable {
-    /** With the value {@code off}, a node doesn't rehearse. */
-    public static final String REHEARSAL_VARIABLE = "TPAY_REHEARSAL";
-
     private static final String NODE_LAUNCHER = "TPAY_NODE_LAUNCHER";
     private static final Duration START_TIMEOUT = Duration.ofMinutes(3);
     private static final Duration STOP_GRACE = Duration.ofSeconds(30);
@@ -263,7 +261,7 @@ public final class LocalCluster implements Closeable {
             String given =
                     environment.getOrDefault("TPAY_JAVA_OPTS", System.getenv().getOrDefault("TPAY_JAVA_OPTS", ""));
             environment.put("TPAY_JAVA_OPTS", "-XX:-AlwaysPreTouch " + given);
-            environment.putIfAbsent(REHEARSAL_VARIABLE, "off");
+            environment.putIfAbsent(RehearsingNodeCommand.VARIABLE, "off");
         }
         CpuSet cpus = allCpus == null ? null : allCpus.share(index, spec.shape().nodes());
         return new LocalNode(child(name, arguments, environment, cpus), url(ports.http(index)), data);

@@ -15,9 +15,6 @@ public final class Proc {
     private static final int LOCAL_ADDRESS_COLUMN = 1;
     private static final int REMOTE_ADDRESS_COLUMN = 2;
     private static final int INODE_COLUMN = 9;
-    private static final int IDLE_COLUMN = 4;
-    private static final int IO_WAIT_COLUMN = 5;
-    private static final long TICK_NS = 10_000_000;
 
     private Proc() {}
 
@@ -29,15 +26,6 @@ public final class Proc {
 
     public static long cpuNanos(ProcessHandle process) {
         return process.info().totalCpuDuration().map(cpu -> cpu.toNanos()).orElse(0L);
-    }
-
-    /** How long these CPUs have had nothing to do, in all. */
-    public static long idleNanos(CpuSet cpus) {
-        return lines(Path.of("/proc/stat")).stream()
-                .map(line -> line.split(" ", -1))
-                .filter(row -> cpus.cpus().stream().anyMatch(cpu -> row[0].equals("cpu" + cpu)))
-                .mapToLong(row -> TICK_NS * (Long.parseLong(row[IDLE_COLUMN]) + Long.parseLong(row[IO_WAIT_COLUMN])))
-                .sum();
     }
 
     /** The ids of the threads whose names contain this. */

@@ -149,7 +149,7 @@ public final class Scheduling {
 
     /** Does nothing unless the calling thread has so many CPUs. Under a quota it has more, which it shares with others. */
     static void spread(int cores, Map<Integer, String> threads) {
-        BitSet cpus = cpusOf(CALLING_THREAD);
+        BitSet cpus = allowedCpus();
         if (cpus.cardinality() != cores) {
             return;
         }
@@ -167,6 +167,11 @@ public final class Scheduling {
             }
         }
         others.stream().filter(id -> cpusOf(id).cardinality() == 1).forEach(id -> confine(id, cpus));
+    }
+
+    /** The CPUs that the calling thread may run on. */
+    public static BitSet allowedCpus() {
+        return cpusOf(CALLING_THREAD);
     }
 
     /** Empty if it has just ended. */

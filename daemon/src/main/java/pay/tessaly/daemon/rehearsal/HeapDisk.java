@@ -1,4 +1,4 @@
-package pay.tessaly.cli.rehearsal;
+package pay.tessaly.daemon.rehearsal;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;

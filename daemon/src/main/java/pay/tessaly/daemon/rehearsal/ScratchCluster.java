@@ -1,4 +1,4 @@
-package pay.tessaly.cli.rehearsal;
+package pay.tessaly.daemon.rehearsal;
 
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -11,7 +11,6 @@ import java.util.UUID;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.cli.local.Secrets;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.config.NodeConfig;
 import pay.tessaly.cluster.host.Host;
@@ -52,7 +51,10 @@ final class ScratchCluster {
     /** Small, so that checkpoints come often. */
     private static final int LOG_SEGMENT_BYTES = 256 << 10;
 
-    private final Secrets secrets = Secrets.fresh();
+    private final String adminKey = freshSecret();
+    private final String clusterSecret = freshSecret();
+    private final String gatewayKey = freshSecret();
+    private final String webhookSecret = "whsec_" + freshSecret();
     private final EventLoopGroup group;
     private final EventLoop loop;
     /** Each node has it twice, so that calls cross to a front reactor as they do on a real one. */
@@ -69,7 +71,7 @@ final class ScratchCluster {
         loop = group.next();
         reactor = new NettyLoop(loop);
         var surroundings = new WithoutCallbacks(loop);
-        var simulator = new SimulatedGateway(secrets.gatewayKey(), secrets.webhookSecret(), 1, 1);
+        var simulator = new SimulatedGateway(gatewayKey, webhookSecret, 1, 1);
         simulator.schedule(Schedule.steady(weather), surroundings.nowUs());
         gateway = serve(simulator.handler(surroundings));
         for (String name : NAMES) {
@@ -87,11 +89,16 @@ final class ScratchCluster {
         nodes.forEach(Node::start);
     }
 
+    /** Its 32 hexadecimal digits are valid Base64 too, as a webhook's secret must be. */
+    private static String freshSecret() {
+        return UUID.randomUUID().toString().replace("-", "");
+    }
+
     private ServerConfig config(String name) {
         var self = new Member(name, name, "", ShardKinds.ALL, 1, Member.State.ACTIVE);
         var flags = new GatewayFlags(
                 List.of(URI.create("http://gateway.invalid")),
-                secrets.gatewayKey(),
+                gatewayKey,
                 Duration.ofDays(1).toMillis(),
                 null,
                 false);
@@ -104,13 +111,7 @@ final class ScratchCluster {
                 ClusterSettings.NONE,
                 FeatureLevel.LATEST);
         return new ServerConfig(
-                node,
-                secrets.adminKey(),
-                flags,
-                new WebhookSecret(secrets.webhookSecret()),
-                new Seal(secrets.clusterSecret()),
-                false,
-                null);
+                node, adminKey, flags, new WebhookSecret(webhookSecret), new Seal(clusterSecret), false, null);
     }
 
     private Host host(String name) {
@@ -148,7 +149,7 @@ final class ScratchCluster {
     }
 
     String adminKey() {
-        return secrets.adminKey();
+        return adminKey;
     }
 
     /** On the loop. Whichever node was cut off before is back. */

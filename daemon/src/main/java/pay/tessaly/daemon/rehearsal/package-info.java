@@ -1,5 +1,5 @@
 /** Warms a node up with a sale on a scratch cluster inside its process. */
 @NullMarked
-package pay.tessaly.cli.rehearsal;
+package pay.tessaly.daemon.rehearsal;
 
 import org.jspecify.annotations.NullMarked;

@@ -1,4 +1,4 @@
-package pay.tessaly.cli;
+package pay.tessaly.daemon;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -38,7 +38,7 @@ class UnreadLogTest {
         log.setMDCAdapter(new LogbackMDCAdapter());
         var configurator = new JoranConfigurator();
         configurator.setContext(log);
-        configurator.doConfigure(Main.class.getResource("/logback-node.xml"));
+        configurator.doConfigure(NodeMain.class.getResource("/logback-node.xml"));
     }
 
     @AfterEach

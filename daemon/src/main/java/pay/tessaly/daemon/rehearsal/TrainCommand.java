@@ -1,4 +1,4 @@
-package pay.tessaly.cli.rehearsal;
+package pay.tessaly.daemon.rehearsal;
 
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;

@@ -1,4 +1,4 @@
-package pay.tessaly.cli.rehearsal;
+package pay.tessaly.daemon.rehearsal;
 
 import ch.qos.logback.classic.spi.ILoggingEvent;
 import ch.qos.logback.core.filter.Filter;

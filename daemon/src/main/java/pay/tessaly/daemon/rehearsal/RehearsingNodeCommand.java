@@ -1,9 +1,8 @@
-package pay.tessaly.cli.rehearsal;
+package pay.tessaly.daemon.rehearsal;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
-import pay.tessaly.cli.local.LocalCluster;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.io.Scheduling;
 import pay.tessaly.cluster.replica.WarmUp;
@@ -16,16 +15,17 @@ import picocli.CommandLine.Command;
         description =
                 "Run one node of a cluster. Its secrets are TPAY_ADMIN_KEY, TPAY_CLUSTER_SECRET, TPAY_GATEWAY_KEY and TPAY_WEBHOOK_SECRET.")
 public final class RehearsingNodeCommand extends NodeCommand {
+    /** With the value {@code off}, a node doesn't rehearse. */
+    public static final String VARIABLE = "TPAY_REHEARSAL";
+
     /** The name of a thread that lives for as long as the rehearsal. */
     public static final String THREAD = "warm-up";
 
     @Override
     protected void warmUp(Node node) {
-        String wish = System.getenv()
-                .getOrDefault(LocalCluster.REHEARSAL_VARIABLE, "")
-                .strip();
+        String wish = System.getenv().getOrDefault(VARIABLE, "").strip();
         if (!List.of("", "on", "off").contains(wish)) {
-            throw new IllegalArgumentException(LocalCluster.REHEARSAL_VARIABLE + " must be on or off");
+            throw new IllegalArgumentException(VARIABLE + " must be on or off");
         }
         if (wish.equals("off") || !hasOptimizingCompiler() || !SpareRoom.hasHeap()) {
             return;

@@ -20,7 +20,7 @@
   </appender>
   <!-- Only this appender's own thread writes. If nobody reads the output, the queue fills and later lines are dropped. -->
   <appender name="queue" class="net.logstash.logback.appender.LoggingEventAsyncDisruptorAppender">
-    <filter class="pay.tessaly.cli.rehearsal.ScratchLogFilter"/>
+    <filter class="pay.tessaly.daemon.rehearsal.ScratchLogFilter"/>
     <listener class="pay.tessaly.node.NodeLog$DropCounter"/>
     <ringBufferSize>16384</ringBufferSize>
     <threadNameFormat>log-output</threadNameFormat>

@@ -1,4 +1,4 @@
-package pay.tessaly.cli.rehearsal;
+package pay.tessaly.daemon.rehearsal;
 
 import io.netty.channel.EventLoopGroup;
 import java.time.Duration;

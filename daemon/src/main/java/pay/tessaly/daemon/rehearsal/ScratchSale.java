@@ -1,4 +1,4 @@
-package pay.tessaly.cli.rehearsal;
+package pay.tessaly.daemon.rehearsal;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
