@@ -7,7 +7,6 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 final class IndexEntries {
     private final LongArrayList hashes;
     private final LongArrayList places;
-    private boolean isSorted = true;
 
     IndexEntries(int expected) {
         hashes = new LongArrayList(expected);
@@ -17,19 +16,6 @@ final class IndexEntries {
     void add(long hash, long place) {
         hashes.add(hash);
         places.add(place);
-        isSorted = false;
-    }
-
-    /** For entries that come nearly in their order. */
-    void insert(long hash, long place) {
-        int at = size();
-        while (at > 0
-                && (hashes.getLong(at - 1) > hash
-                        || (hashes.getLong(at - 1) == hash && places.getLong(at - 1) > place))) {
-            at--;
-        }
-        hashes.add(at, hash);
-        places.add(at, place);
     }
 
     int size() {
@@ -37,9 +23,7 @@ final class IndexEntries {
     }
 
     void writeSorted(IndexRunWriter run) {
-        if (!isSorted) {
-            LongArrays.radixSort(hashes.elements(), places.elements(), 0, size());
-        }
+        LongArrays.radixSort(hashes.elements(), places.elements(), 0, size());
         for (int each = 0; each < size(); each++) {
             run.add(hashes.getLong(each), places.getLong(each));
         }

@@ -200,7 +200,11 @@ final class KeyIndex {
         return opened;
     }
 
-    /** A run with only the copy's entries for the records before a position. */
+    /**
+     * A run with only the copy's entries for the records before a position. That needs an entry for each record around the position: with
+     * only a key's newest, a key that was also written after it would look new. Releases before 0.7 kept only those, but no cut lies in
+     * their stretches. It is at a fresh snapshot, or at a checkpoint that let keys leave the outlines, which needs level V0_7.
+     */
     private IndexRun cutCopy(RunId copy, long end) {
         IndexRun whole = IndexRun.open(disk, memory, copies.nameOf(copy), hashing, copy.from(), copy.upTo());
         try {

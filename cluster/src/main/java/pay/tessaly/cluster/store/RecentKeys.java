@@ -1,6 +1,7 @@
 package pay.tessaly.cluster.store;
 
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.ShardHistory.Item;
 
@@ -13,6 +14,10 @@ final class RecentKeys {
 
     private final KeyHash hashing;
     private final KeyHash.Records records;
+
+    /** Hashes and places in turn, of the records whose key was written again. No look-up needs them, but a run must have them. */
+    private final LongArrayList superseded = new LongArrayList();
+
     private long[] slots;
     private int size;
 
@@ -33,7 +38,11 @@ final class RecentKeys {
         while (isTaken(at) && recordAt(at, key, hash, records) == null) {
             at = after(at);
         }
-        size += isTaken(at) ? 0 : 1;
+        if (isTaken(at)) {
+            superseded.addElements(superseded.size(), slots, at, 2);
+        } else {
+            size++;
+        }
         slots[at] = hash;
         slots[at + 1] = hashing.place(key, position);
         if (3 * size > slots.length) {
@@ -58,7 +67,6 @@ final class RecentKeys {
         return slots[at + 1] != 0;
     }
 
-    /** Homes are in the order of the hashes, so the table is nearly sorted. */
     private int home(long hash) {
         return 2 * (int) Math.unsignedMultiplyHigh(hash ^ Long.MIN_VALUE, slots.length / 2);
     }
@@ -82,12 +90,15 @@ final class RecentKeys {
         }
     }
 
-    /** For any thread, once nothing more is put. */
+    /** One for each record, so that a replica can cut the run at its own checkpoint. For any thread, once nothing more is put. */
     IndexEntries entries() {
-        IndexEntries entries = new IndexEntries(size);
+        IndexEntries entries = new IndexEntries(size + superseded.size() / 2);
+        for (int at = 0; at < superseded.size(); at += 2) {
+            entries.add(superseded.getLong(at), superseded.getLong(at + 1));
+        }
         for (int at = 0; at < slots.length; at += 2) {
             if (isTaken(at)) {
-                entries.insert(slots[at], slots[at + 1]);
+                entries.add(slots[at], slots[at + 1]);
             }
         }
         return entries;

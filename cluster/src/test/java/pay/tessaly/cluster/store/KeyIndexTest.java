@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import pay.tessaly.base.ShardHistory.Item;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.io.FileDisk;
@@ -95,6 +96,29 @@ class KeyIndexTest {
         assertFindsTheNewest();
         assertThat(disk.list(INDEX)).hasSizeLessThan(8);
         assertThat(damage.found(DamageCounts.Part.INDEX)).isZero();
+    }
+
+    @Test
+    void aPeersIndexThatIsCutBetweenTwoRecordsOfAKeyFindsTheEarlier() {
+        checkpoint(IntStream.of(0));
+        long earlier = history.append(1, "k0", out -> out.number(1));
+        long onlyOneBefore = history.append(1, "k1", out -> out.number(1));
+        long cut = history.end();
+        checkpoint(IntStream.of(0, 1, 2));
+        stored.index().mergeAll();
+        RunId run = stored.index().runs().getFirst();
+        byte[] peers = requireNonNull(disk.read(stored.index().nameOf(run)));
+        stored.dropIndex("a test");
+        stored.index().open();
+
+        stored.index().copies().write(run, 0, List.of(peers));
+        stored.index().adoptCopies(cut);
+        checkpointed = cut;
+        restart();
+
+        assertThat(history.find("k0")).extracting(Item::position).isEqualTo(earlier);
+        assertThat(history.find("k1")).extracting(Item::position).isEqualTo(onlyOneBefore);
+        assertThat(history.find("k2")).isNull();
     }
 
     @Test
