@@ -2,15 +2,12 @@ package pay.tessaly.cli.backup;
 
 import static pay.tessaly.cli.remote.Remote.fields;
 
-import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
-import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cli.remote.RemoteCommand;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -49,7 +46,7 @@ public final class OpenPayoutsCommand extends RemoteCommand implements Callable<
     @Override
     public Integer call() throws InterruptedException {
         Map<String, Object> proof = oldNodes.required();
-        List<String> references = readReferences(pending);
+        List<String> references = ReferenceFile.read(pending);
         if (remote().find(RESTORE).path("payouts_wait").asBoolean(false)) {
             remote().call("POST", RESTORE + "/gateways", fields("names", gateways));
             awaitRereading();
@@ -80,17 +77,6 @@ public final class OpenPayoutsCommand extends RemoteCommand implements Callable<
                         "Waiting: old operations are being read again, to find those that failed after the backup");
             }
             Thread.sleep(Duration.ofSeconds(1));
-        }
-    }
-
-    static List<String> readReferences(Path file) {
-        try {
-            return Files.readAllLines(file).stream()
-                    .map(String::strip)
-                    .filter(line -> !line.isEmpty())
-                    .toList();
-        } catch (IOException unreadable) {
-            throw new CommandFailure(file + " must be a readable file of UTF-8 text", unreadable);
         }
     }
 }

@@ -96,7 +96,7 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         if (holds != null && !finish) {
             throw CommandFailure.misuse("--holds needs --finish");
         }
-        List<String> listed = holds == null ? null : OpenPayoutsCommand.readReferences(holds);
+        List<String> listed = holds == null ? null : ReferenceFile.read(holds);
         if (finish && failing.isEmpty() && isFinished()) {
             int voided = voidLostHolds(listed);
             output.say(
@@ -298,7 +298,7 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         if (finish) {
             lines.add((report.path("stage").asString().equals("live")
                             ? "The gateway is no longer searched first. "
-                            : "The gateway is searched first until then, and no longer. ")
+                            : "The restore finishes once payouts are open. Until then, the gateway is still searched first. ")
                     + (report.has("voided")
                             ? describeVoided(report.path("voided").asInt())
                             : "The authorizations of lost orders wait for that too."));
