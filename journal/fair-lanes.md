@@ -67,7 +67,7 @@ None of the four was switched off again here. The reasons are those of their own
 
 ## An hour's brownout
 
-`LongBrownoutTest` has the brief's weather for an hour, at 5 checkouts a second. In one run 60% were accepted, open checkouts and calls together
+`LongBrownoutTest` has a brownout for an hour, at 5 checkouts a second. In one run 60% were accepted, open checkouts and calls together
 stayed between 42 and 80 in each minute that we looked at, and all was final 60 s after the heal. It counts open work and not bytes.
 
 ## What can't be mended here

@@ -289,7 +289,7 @@ unpushed commits on top of the one named.
 | 36 | cfaf135, upgraded from 0.2.2, 30 ms apart | 1616 | `overlaps`, `growing`, `five`, `overload`, `upgrade`, `dead-peer`, 2 at once | 38 to 100 | Failed: finding 14, three false alarms, and each scenario left out 7 to 41% of its shoppers. Nothing else broken in 91,561 payments |
 | 37 | dbb6af17, 30 ms apart | 1616 | `five`, `late-facts`, at once | up to 49 | Failed: 14 again. After the crash at 30 s, every shard saved again in 12.7 s, where the check allows 10; the cause wasn't found. Nothing else broken in 35,084 payments. `five` was stopped while judging, and its record was judged afterwards without spoiled copies |
 | 38 | 7e278433, upgraded from 0.2.2, 30 ms apart | 1616 | All but `partitions`, each on its own 8-core machine | 2 to 3 | Twelve passed, `five` among them, so 14 is cured. `overload` failed, having left out 11% of its shoppers, with nothing else broken. `restore` and `old-backup` failed on 53 and 63 holds, whose captures now get 503 for 65 s after a restore |
-| 39 | The same | 1616 | `restore`, `old-backup` | 3 | None broken, with such a capture held to the limits of a cancel. A reviewer found that looser than needed: any 503 of a capture excuses it |
+| 39 | The same | 1616 | `restore`, `old-backup` | 3 | None broken, with such a capture held to the limits of a cancel. A model's review found that looser than needed: any 503 of a capture excuses it |
 | 40 | 7ac90a9c, restoring a backup of 0.3.0 | 6002 | `old-backup` | about 90 | None broken in 8,174 payments, but four checks missed their spoiled copies: see below |
 | 41 | 7ac90a9c, with the stricter checks | 7001 | `overload`, `late-facts`, `partitions`, `finance`, in turn, on four shared cores | 76 to 110 | None broken in 43,305 payments, except that `overload` left out 9% of its shoppers, at its crowds' peaks |
 | 42 | cb3053a2, also from 0.3.0 and 0.2.2 | 8001 to 8003 | `restore`, `old-backup` | 56 to 89 | None broken in 22,419 payments. Each check that had anything to judge caught all its spoiled copies |

@@ -1,6 +1,6 @@
 # The release check of 0.5
 
-This was a model-run test on real processes, by a model that wrote none of the product. It listed the promises from the brief and the
+This was a model-run test on real processes, by a model that wrote none of the product. It listed the promises from the requirements and the
 manual, recorded every request and answer while nodes, gateways and the archive's store failed, and checked the record against each
 promise. It read the product's source only for the client's interface and hashes, and to explain findings.
 
