@@ -1,5 +1,6 @@
 package pay.tessaly.engine.recovery;
 
+import pay.tessaly.base.FeatureLevel;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -70,6 +71,7 @@ final class DoubtedCheckouts {
     private @Nullable LostRows lostRows;
     private boolean hasAllRows;
     private boolean proposedBegin;
+    private boolean proposedEnd;
     private boolean resumed;
     private int reads;
 
@@ -185,6 +187,21 @@ final class DoubtedCheckouts {
         }
         hasAllRows = lostRows.readOn();
         readSome();
+        endIfFinished(placement);
+    }
+
+    /** A checkout that was sent again just before the finish gets its late facts only once its record has been read. */
+    private void endIfFinished(Placement placement) {
+        if (!proposedEnd
+                && shard.restoration().isUnderWay()
+                && shard.level().atLeast(FeatureLevel.V0_7)
+                && RecoveryStage.of(placement) == RecoveryStage.LIVE
+                && hasAllRows
+                && reading.isEmpty()
+                && !shard.ownership().isFilling()) {
+            proposedEnd = true;
+            leader.propose(new RestorationCommand.End());
+        }
     }
 
     /** Their checkouts may have ended and been evicted since they were read. */

@@ -26,8 +26,11 @@ import pay.tessaly.money.saga.Verdict;
  * shows. Meanwhile it makes no call, and takes no request, timeout or late fact.
  */
 public final class Restoration implements Encodable {
+    private static final int ENDED = -1;
+
     private final Orchestrator shard;
     private long cluster;
+    private boolean hasEnded;
 
     /** How many restores the shard has been through. Each checkout has the count at which it was last known. */
     private int count;
@@ -45,6 +48,11 @@ public final class Restoration implements Encodable {
 
     public int count() {
         return count;
+    }
+
+    /** Whether a late fact that is booked now may have been booked by the lost cluster too. */
+    public boolean isUnderWay() {
+        return count > 0 && !hasEnded;
     }
 
     public boolean doubts(Checkout checkout) {
@@ -125,8 +133,15 @@ public final class Restoration implements Encodable {
     Reply apply(RestorationCommand command, Context context) {
         return switch (command) {
             case RestorationCommand.Begin(long clusterId) -> {
-                count += hasBegunIn(clusterId) ? 0 : 1;
-                cluster = clusterId;
+                if (!hasBegunIn(clusterId)) {
+                    count++;
+                    cluster = clusterId;
+                    hasEnded = false;
+                }
+                yield Verdict.OK;
+            }
+            case RestorationCommand.End() -> {
+                hasEnded = count > 0;
                 yield Verdict.OK;
             }
             case RestorationCommand.Resubmit(String id, Order order, Origin origin) ->
@@ -411,12 +426,19 @@ public final class Restoration implements Encodable {
         if (count > 0) {
             out.number(-count).number(cluster);
         }
+        if (hasEnded) {
+            out.number(ENDED);
+        }
     }
 
     void load(Decoder in) {
         if (in.fork().number() < 0) {
             count = (int) -in.number();
             cluster = in.number();
+            hasEnded = in.fork().number() == ENDED;
+            if (hasEnded) {
+                in.number();
+            }
         }
     }
 }

@@ -26,6 +26,19 @@ public sealed interface RestorationCommand extends Command {
         }
     }
 
+    /** The restore is finished, so no late fact that is booked from now on was booked by the lost cluster. */
+    record End() implements RestorationCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_7;
+        }
+
+        @Override
+        public @Nullable String subject() {
+            return null;
+        }
+    }
+
     /**
      * The gateways' records show a checkout elsewhere than the backup did, at several, or with another plan of steps.
      *
@@ -183,6 +196,7 @@ public sealed interface RestorationCommand extends Command {
         out.number(CheckoutCommand.OF_RESTORE);
         switch (this) {
             case Begin(long cluster) -> out.number(0).number(cluster);
+            case End() -> out.number(21);
             case Resubmit(String id, Order order, Origin origin) ->
                 order.write(origin.writeIfKnown(out.number(1)).text(id));
             case Relocate(String id, GatewayNumber gateway, GatewaySet abandoned, boolean oneCapture) ->
@@ -207,6 +221,7 @@ public sealed interface RestorationCommand extends Command {
         int tag = in.count();
         return switch (tag) {
             case 0 -> new Begin(in.number());
+            case 21 -> new End();
             case 1 -> {
                 Origin origin = Origin.readIfKnown(in);
                 yield new Resubmit(in.text(), Order.read(in), origin);

@@ -53,6 +53,11 @@ public sealed interface Books permits CheckoutBooks, PayoutBooks {
         return List.of();
     }
 
+    /** Whether a lost cluster may have given the legs other shares of a late fact that fits now. */
+    default boolean mayHaveLostShares(Movement fact, OperationRef parent) {
+        return false;
+    }
+
     /** Of the operation that it is about. */
     OperationName nameOf(Difference found);
 

@@ -182,6 +182,21 @@ public record CheckoutBooks(Orchestrator shard, Effects effects) implements Book
         return shard.clawbacks().sharesOf(checkout, clawback(fact, parent, checkout));
     }
 
+    /**
+     * The shares depend on the refunds that were open, and on whether finance has moved them. Neither leaves a trace at the gateway. A
+     * chargeback of the whole capture has only one division.
+     */
+    @Override
+    public boolean mayHaveLostShares(Movement fact, OperationRef parent) {
+        if (fact.type() != Movement.Type.CHARGEBACK
+                || !shard.restoration().isUnderWay()
+                || sellersOf(parent).size() < 2) {
+            return false;
+        }
+        Checkout checkout = (Checkout) requireNonNull(shard.find(parent.owner()));
+        return fact.amount() < checkout.soldCard(CheckoutSteps.NO_LEG);
+    }
+
     @Override
     public boolean needsFeed(Movement fact, OperationRef parent) {
         if (fact.type() != Movement.Type.CHARGEBACK_REVERSAL || parent.kind() != OperationRef.Kind.CAPTURE) {

@@ -43,7 +43,10 @@ public record Difference(
         UNKNOWN_ROW,
 
         /** The row of an operation that the gateway has declined, in a feed that would have its failure's row too. Since V0_6. */
-        DECLINED_BUT_SETTLED;
+        DECLINED_BUT_SETTLED,
+
+        /** Both sides agree on a chargeback, but a lost cluster may have divided it otherwise among the legs. Since V0_7. */
+        SHARES_IN_DOUBT;
 
         static final List<Cause> ALL = List.of(values());
 

@@ -1,5 +1,7 @@
 package pay.tessaly.money.reconcile;
 
+import org.jspecify.annotations.Nullable;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -80,6 +82,8 @@ class OneCaptureTest {
             case "dispute" -> tell(Movement.Type.CHARGEBACK, Long.parseLong(words[1]));
             case "win" -> tell(Movement.Type.CHARGEBACK_REVERSAL, Long.parseLong(words[1]));
             case "failure" -> shop.failLate(Kind.CAPTURE, "", 4000);
+            case "restore" -> shop.apply(new RestorationCommand.Begin(++ids));
+            case "finish" -> shop.apply(new RestorationCommand.End());
             case "declined" -> shop.settle(Kind.REFUND, "r", Result.DECLINED);
             default -> {
                 shop.apply(new CheckoutCommand.AskRefund("c", "r", words[1], Long.parseLong(words[2])));
@@ -242,6 +246,31 @@ class OneCaptureTest {
             facts.forEach(Runnable::run);
             assertThat(shop.balances()).as("seed %d", seed).isEqualTo(before);
         }
+    }
+
+    /** The two stories leave the gateway with the same record, if the refund is refused there or never sent. */
+    @Test
+    void aRefundThatLeavesNoTraceChangesTheShares() {
+        lateFactsAreSharedAmongTheLegs("dispute 2000", 1500, 500, 0);
+        shop = held(false, LEGS);
+        lateFactsAreSharedAmongTheLegs("asked b 1000, dispute 2000, declined", 1000, 1000, 0);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+        # what happens after the sale                | the break
+        dispute 2000                                 |
+        restore, dispute 2000                        | SHARES_IN_DOUBT 2000 OPEN
+        restore, dispute 4000                        |
+        dispute 2000, restore, win 500               |
+        restore, finish, dispute 2000                |
+        restore, finish, restore, dispute 2000       | SHARES_IN_DOUBT 2000 OPEN
+        """)
+    void aRestoreOpensABreakForSharesThatItCantKnow(String story, @Nullable String found) {
+        shop.settle(Kind.CAPTURE, "", Result.SUCCEEDED);
+        List.of(story.split(", ", -1)).forEach(event -> play(event.split(" ", -1)));
+        assertThat(shop.breaks()).isEqualTo(Stream.ofNullable(found).toList());
+        assertThat(balance("platform:suspense")).isZero();
     }
 
     /** @param found takes what books it after a restore, if it is made */

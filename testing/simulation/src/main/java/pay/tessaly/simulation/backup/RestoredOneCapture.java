@@ -1,5 +1,10 @@
 package pay.tessaly.simulation.backup;
 
+import pay.tessaly.simulation.reconcile.Trade;
+import pay.tessaly.http.Response;
+import pay.tessaly.http.Headers;
+import java.util.stream.Collectors;
+import java.util.Set;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -15,7 +20,8 @@ import tools.jackson.databind.JsonNode;
 
 /**
  * Orders with one capture, whose legs were decided, refunded and disputed after the backup. The gateway names no seller for any of that,
- * yet the restored cluster must give each leg and each seller what they had, and move no money again.
+ * yet the restored cluster must give each leg and each seller what they had, and move no money again. Where it can't know a dispute's
+ * shares, a break must send finance to its own record of them.
  */
 public final class RestoredOneCapture extends RestoreScenario {
     private static final String REDUCED = "{\"id\": \"parcel-7\", \"amount\": 600, \"fee\": 7, \"tax\": 33}";
@@ -24,7 +30,7 @@ public final class RestoredOneCapture extends RestoreScenario {
             "{\"seller\": \"b\", \"amount\": 500}",
             "{\"seller\": \"c\", \"amount\": 70}");
     private static final List<String> ENDED =
-            List.of("shipped", "expired", "declined", "refunded-first", "disputed-first", "lost");
+            List.of("shipped", "expired", "declined", "refunded-first", "disputed-first", "lost", "overlapped");
     private static final long DAY_MS = 86_400_000;
 
     public RestoredOneCapture(World world) {
@@ -37,7 +43,7 @@ public final class RestoredOneCapture extends RestoreScenario {
         world.machines().forEach(Machine::start);
         List.of("shipped", "half").forEach(id -> place(id, "tok", "manual", LEGS));
         place("declined", "tok_decline_capture", "manual", LEGS);
-        List.of("refunded-first", "disputed-first").forEach(id -> place(id, "tok", "automatic", LEGS));
+        List.of("refunded-first", "disputed-first", "overlapped").forEach(id -> place(id, "tok", "automatic", LEGS));
         startBackups();
     }
 
@@ -60,6 +66,7 @@ public final class RestoredOneCapture extends RestoreScenario {
         refund("refunded-first", "b", refunded);
         List.of("refunded-first", "disputed-first", "lost").forEach(id -> dispute(id, disputed));
         refund("disputed-first", "b", 100);
+        JsonNode lostShares = disputeBesideOpenRefund("overlapped");
         world.machines().forEach(Machine::kill);
         world.time().passMs(2 * 3_600_000);
         world.machines().forEach(Machine::start);
@@ -77,6 +84,19 @@ public final class RestoredOneCapture extends RestoreScenario {
         resume(steps);
         steps.book();
         world.time().passMs(10_000);
+        Set<String> inDoubt = Set.of("refunded-first", "disputed-first", "lost", "overlapped");
+        Violation.unless(checkoutsWithBreaks().equals(inDoubt), "the breaks are %s", openBreaks());
+        Violation.unless(!books().equals(before), "the lost refund made no difference to %s", before);
+        expect(client.await("PUT", sharesOf("overlapped"), lostShares.toString()), "/legs/0/seller", "a");
+        for (JsonNode found : openBreaks()) {
+            Violation.unless(
+                    found.path("cause").asString().equals("shares_in_doubt")
+                            && found.path("surplus").isEmpty(),
+                    "%s is about more than shares",
+                    found);
+            String resolve = "/v1/reconciliation/breaks/" + found.path("id").asString() + "/resolve";
+            expect(client.await("POST", resolve, "{\"resolution\": \"write_off\", \"note\": \"checked\"}"), "/status", "resolved");
+        }
         Violation.unless(books().equals(before), "the books had %s, and now have %s", before, books());
         Violation.unless(movements().size() == movedBefore, "money moved again: %s", movements());
 
@@ -92,6 +112,44 @@ public final class RestoredOneCapture extends RestoreScenario {
                 movements().size() == movedBefore + 1 && movements().getLast().amount() == 670,
                 "only one capture is new among %s",
                 movements());
+
+        Violation.unless(client.await("DELETE", "/v1/restore", "").isSuccess(), "the restore can't be finished");
+        world.time().passMs(3000);
+        dispute("shipped", 100);
+        Violation.unless(openBreaks().isEmpty(), "a dispute after the finish has opened %s", openBreaks());
+    }
+
+    /** The refund is declined afterwards, and so has no row. Returns the dispute's shares. */
+    private JsonNode disputeBesideOpenRefund(String id) {
+        String refund = "/v1/checkouts/" + id + "/refunds/r";
+        world.gateway()
+                .intercept(request ->
+                        request.target().equals("/v1/refunds") ? new Response(429, Headers.NONE, new byte[0]) : null);
+        expect(client.await("PUT", refund, "{\"seller\": \"b\", \"amount\": 400}"), "/status", "pending");
+        dispute(id, 700);
+        world.gateway().setWeather(Weather.parse("{\"decline_refund\": 1}"));
+        world.gateway().intercept(_ -> null);
+        expect(client.await("GET", refund + "?wait=9", ""), "/status", "failed");
+        world.gateway().setWeather(Weather.INSTANT);
+        return client.get(sharesOf(id));
+    }
+
+    private String sharesOf(String checkout) {
+        return Trade.readAll(world, "/v1/late-facts?after=", "", "late_facts").stream()
+                .filter(fact -> fact.path("checkout").asString("").equals(checkout))
+                .map(fact -> "/v1/late-facts/" + fact.path("id").asString() + "/shares")
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private List<JsonNode> openBreaks() {
+        return Trade.readAll(world, "/v1/reconciliation/breaks?status=open&after=", "", "breaks");
+    }
+
+    private Set<String> checkoutsWithBreaks() {
+        return openBreaks().stream()
+                .map(found -> found.path("checkout").asString(""))
+                .collect(Collectors.toSet());
     }
 
     /** Each ended order's status and legs, and each seller's balance. */
