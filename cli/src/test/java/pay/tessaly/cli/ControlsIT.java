@@ -1,5 +1,8 @@
 package pay.tessaly.cli;
 
+import pay.tessaly.client.PayoutSchedule;
+import java.time.temporal.ChronoUnit;
+import java.time.ZoneId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -103,6 +106,29 @@ class ControlsIT {
             assertThat(bob.repayDebt("b", "r", "USD", 150, "wire").kind()).isEqualTo("debt_repaid");
             assertThat(bob.writeOffDebt("b", "w", "USD", 50, "small").kind()).isEqualTo("debt_written_off");
             assertThat(market.balance("seller:b:payable", "USD")).isZero();
+        }
+    }
+
+    @Test
+    void theJavaClientKeepsSchedules() throws Exception {
+        try (Tessaly admin = client(market.secrets.adminKey())) {
+            Instant firstAt = TOMORROW.truncatedTo(ChronoUnit.SECONDS);
+            var daily = PayoutSchedule.Terms.every(Duration.ofDays(1), "EUR")
+                    .withMinimum(500)
+                    .withGroup("daily")
+                    .withFirstAt(firstAt);
+            var made = new PayoutSchedule(
+                    "daily", PayoutSchedule.Status.ACTIVE, "EUR", 500, "daily", 86_400L, null, null, firstAt, null);
+            assertThat(admin.createSchedule("daily", daily)).isEqualTo(made);
+            var yearly = PayoutSchedule.Terms.cron("0 6 1 JUL *", ZoneId.of("Europe/Paris"), "EUR").withGateway("gateway-1");
+            assertThat(admin.createSchedule("yearly", yearly))
+                    .extracting(PayoutSchedule::cron, PayoutSchedule::timeZone, PayoutSchedule::gateway)
+                    .containsExactly("0 6 1 JUL *", "Europe/Paris", "gateway-1");
+            assertThat(admin.listSchedules()).contains(made);
+
+            admin.stopSchedule("daily");
+            assertThat(admin.getSchedule("daily").status()).isEqualTo(PayoutSchedule.Status.STOPPED);
+            assertThat(admin.listSchedules()).extracting(PayoutSchedule::id).contains("yearly").doesNotContain("daily");
         }
     }
 

@@ -33,6 +33,10 @@ public final class Paths {
         return path("/v1/sellers/{}/payouts/{}", seller, id);
     }
 
+    public static String schedule(String id) {
+        return path("/v1/payout-schedules/{}", id);
+    }
+
     public static String settings(String seller) {
         return path("/v1/sellers/{}/settings", seller);
     }

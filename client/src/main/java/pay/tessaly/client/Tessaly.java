@@ -192,6 +192,30 @@ public final class Tessaly implements AutoCloseable {
         return call("GET", Paths.payout(seller, id), "", "", wait, Payout.class);
     }
 
+    public PayoutSchedule createSchedule(String id, PayoutSchedule.Terms terms)
+            throws TessalyException, InterruptedException {
+        return schedule("PUT", id, terms.toJson());
+    }
+
+    public PayoutSchedule getSchedule(String id) throws TessalyException, InterruptedException {
+        return schedule("GET", id, "");
+    }
+
+    /** It can't be started again. A run that it has begun goes on. */
+    public PayoutSchedule stopSchedule(String id) throws TessalyException, InterruptedException {
+        return schedule("DELETE", id, "");
+    }
+
+    /** The active ones. */
+    public List<PayoutSchedule> listSchedules() throws TessalyException, InterruptedException {
+        return list("/v1/payout-schedules", "schedules", PayoutSchedule.class);
+    }
+
+    private PayoutSchedule schedule(String method, String id, String body)
+            throws TessalyException, InterruptedException {
+        return JSON.readValue(connection.send(method, Paths.schedule(id), body).text(), PayoutSchedule.class);
+    }
+
     public SellerSettings getSettings(String seller) throws TessalyException, InterruptedException {
         return SellerSettings.of(
                 connection.send("GET", Paths.settings(seller), "").json());
@@ -224,13 +248,7 @@ public final class Tessaly implements AutoCloseable {
 
     /** Those that await approval or are being made, oldest first. */
     public List<Approval> listApprovals() throws TessalyException, InterruptedException {
-        return connection
-                .send("GET", "/v1/approvals", "")
-                .json()
-                .path("approvals")
-                .valueStream()
-                .map(each -> JSON.treeToValue(each, Approval.class))
-                .toList();
+        return list("/v1/approvals", "approvals", Approval.class);
     }
 
     public Approval getApproval(String id) throws TessalyException, InterruptedException {
@@ -301,6 +319,17 @@ public final class Tessaly implements AutoCloseable {
         String target = Paths.path("/v1/events?limit=1000&after={}&types={}", after, String.join(",", wanted.types()))
                 + "&part=" + wanted.part() + "&parts=" + wanted.parts();
         return JSON.readValue(connection.send("GET", target, "").text(), EventPage.class);
+    }
+
+    /** For a list that has no pages. */
+    private <T> List<T> list(String target, String field, Class<T> type) throws TessalyException, InterruptedException {
+        return connection
+                .send("GET", target, "")
+                .json()
+                .path(field)
+                .valueStream()
+                .map(each -> JSON.treeToValue(each, type))
+                .toList();
     }
 
     /** Follows a list to its end. The target has a query already. */

@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.world;
 
+import pay.tessaly.money.approval.Approval;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -195,6 +196,26 @@ class ApprovalsTest {
         assertThat(api.call(bob, credit("a", 700)).text("code")).isEqualTo("not_approved");
         assertThat(api.call(bob, "POST " + approval + "/reopen").text("key")).isEqualTo("bob");
         assertThat(api.takes("POST " + approval + "/approve").text("status")).isEqualTo("completed");
+    }
+
+    @Test
+    void aRequestThatNobodyDecidesExpiresWithAnEvent() {
+        String ann = clerk("ann");
+        String approval = awaiting(ann, credit("a", 700));
+
+        api.world.machines().forEach(Machine::kill);
+        api.time.passMs(Approval.LIFE_MS - 60_000);
+        api.world.machines().forEach(Machine::start);
+        api.time.passMs(30_000);
+        assertThat(api.takes("GET " + approval).text("status")).isEqualTo("awaiting_approval");
+        api.time.passMs(60_000);
+
+        assertThat(list("/v1/events?types=approval.expired")).singleElement().satisfies(event -> {
+            assertThat(approval).endsWith('/' + event.at("/data/id").asString());
+            assertThat(event.at("/data/status").asString()).isEqualTo("expired");
+        });
+        assertThat(api.call("POST " + approval + "/approve").status()).isEqualTo(409);
+        assertThat(api.call("GET /v1/sellers/s/adjustments/a").status()).isEqualTo(404);
     }
 
     @Test
