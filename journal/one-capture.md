@@ -39,12 +39,31 @@ plays them again with the refund in its place. A refund that is booked too early
 The first version divided only whole disputes again, and so missed wins and early refunds. `OneCaptureTest` compares 2,000
 random stories with a shuffled restore of each.
 
-One difference is left. A refund that was open when a dispute was booked counts against its leg, even if it is declined or
-fails afterwards, and a restore can't know that it was open. Dividing again at each decline would close that. We didn't
-build it, because sellers' balances would then move with no event, and the events' shares would no longer add up to a
-leg's `charged_back`.
+### Shares that a restore can't know
 
-Shares stay where they are. So one leg can have an `over_refunded` break while another, whose refund later failed or whose
+A refund that was open when a dispute was booked counts against its leg, even if it is declined afterwards. Take a sale of
+3,000 for `a` and 1,000 for `b`, a dispute of 2,000, and a refund of 1,000 for `b` that is never sent. Asked before the
+dispute, the refund leaves `a` all 2,000. Without it, `a` bears 1,500. The backup and the gateway's record are the same in
+both stories. Sending the refund again doesn't tell either, since a request doesn't say which disputes came before it. So
+no rule can rebuild the shares. The same holds for shares that finance moved, and for a refund's late failure, whose
+callback may have come before the dispute's or after it.
+
+| Option | Outcome. Only the last was built |
+| --- | --- |
+| Divide again whenever an older refund is declined or fails | Live balances would move with no event. Shares that finance has moved or allocated must stay, so those would still be guessed |
+| Fixed weights | Wherever a leg's cap binds, the open refund counts again |
+| Save the shares at the gateway | The protocol has no such call, and the cluster could be lost before it was made |
+| Book the best guess, and open a break | Finance has the lost cluster's `legs` in its events, and can set them |
+
+The break is `shares_in_doubt`. It has the chargeback on both sides, so it posts nothing. A chargeback of the whole capture
+opens none, since it has one division. A shard opens them from its restore until it commits that the restore is finished,
+because a checkout that is sent again late brings its disputes only then. So a dispute that is really new in that time
+opens one needlessly. The suite `restored-one-capture` plays such a story, and demands the old books once finance has
+answered the breaks.
+
+### Shares stay where they are
+
+Nothing divides a dispute again in a live cluster. So one leg can have an `over_refunded` break while another, whose refund later failed or whose
 dispute was won, has money left.
 
 ## What a restore can't know

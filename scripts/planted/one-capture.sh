@@ -11,5 +11,5 @@ plant win-to-first-leg one-capture-carts checkout/SharedCapture \
 plant restored-plan-forgotten one-capture-lost-history recovery/RecordSearch 'hasCaptures(true) ||' 'false &&'
 plant expired-leg-restored-as-canceled restored-one-capture checkout/LegDecisions '? EXPIRED : CANCELED' '? CANCELED : CANCELED'
 plant stated-expiry-ignored short-holds-expiring-legs checkout/HoldExpiry 'lifeMs > 0' false
-plant lost-shares-guessed restored-one-capture reconcile/Reconciliation 'books.mayHaveLostShares(fact, parent)' false
+plant lost-shares-guessed restored-one-capture reconcile/CheckoutBooks '!shard.restoration().isUnderWay()' true
 plant restore-never-ends restored-one-capture checkout/Restoration 'count > 0 && !hasEnded' 'count > 0'

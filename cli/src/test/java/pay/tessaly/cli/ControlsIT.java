@@ -1,8 +1,5 @@
 package pay.tessaly.cli;
 
-import pay.tessaly.client.PayoutSchedule;
-import java.time.temporal.ChronoUnit;
-import java.time.ZoneId;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -10,6 +7,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneId;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterAll;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import pay.tessaly.client.Approval;
 import pay.tessaly.client.Order;
+import pay.tessaly.client.PayoutSchedule;
 import pay.tessaly.client.SellerSettings;
 import pay.tessaly.client.Tessaly;
 import pay.tessaly.client.TessalyException;
@@ -120,7 +120,8 @@ class ControlsIT {
             var made = new PayoutSchedule(
                     "daily", PayoutSchedule.Status.ACTIVE, "EUR", 500, "daily", 86_400L, null, null, firstAt, null);
             assertThat(admin.createSchedule("daily", daily)).isEqualTo(made);
-            var yearly = PayoutSchedule.Terms.cron("0 6 1 JUL *", ZoneId.of("Europe/Paris"), "EUR").withGateway("gateway-1");
+            var yearly = PayoutSchedule.Terms.cron("0 6 1 JUL *", ZoneId.of("Europe/Paris"), "EUR")
+                    .withGateway("gateway-1");
             assertThat(admin.createSchedule("yearly", yearly))
                     .extracting(PayoutSchedule::cron, PayoutSchedule::timeZone, PayoutSchedule::gateway)
                     .containsExactly("0 6 1 JUL *", "Europe/Paris", "gateway-1");
@@ -128,7 +129,10 @@ class ControlsIT {
 
             admin.stopSchedule("daily");
             assertThat(admin.getSchedule("daily").status()).isEqualTo(PayoutSchedule.Status.STOPPED);
-            assertThat(admin.listSchedules()).extracting(PayoutSchedule::id).contains("yearly").doesNotContain("daily");
+            assertThat(admin.listSchedules())
+                    .extracting(PayoutSchedule::id)
+                    .contains("yearly")
+                    .doesNotContain("daily");
         }
     }
 

@@ -1,6 +1,5 @@
 package pay.tessaly.engine.recovery;
 
-import pay.tessaly.base.FeatureLevel;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayDeque;
@@ -12,6 +11,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Evicted;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;

@@ -1,6 +1,7 @@
 package pay.tessaly.money.reconcile;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
@@ -53,9 +54,9 @@ public sealed interface Books permits CheckoutBooks, PayoutBooks {
         return List.of();
     }
 
-    /** Whether a lost cluster may have given the legs other shares of a late fact that fits now. */
-    default boolean mayHaveLostShares(Movement fact, OperationRef parent) {
-        return false;
+    /** The break to open if a lost cluster may have given the legs other shares of this late fact. */
+    default Optional<Difference> doubtOfShares(Movement fact, OperationRef parent) {
+        return Optional.empty();
     }
 
     /** Of the operation that it is about. */

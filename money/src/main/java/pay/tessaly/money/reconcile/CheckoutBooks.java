@@ -3,6 +3,7 @@ package pay.tessaly.money.reconcile;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
@@ -187,14 +188,16 @@ public record CheckoutBooks(Orchestrator shard, Effects effects) implements Book
      * chargeback of the whole capture has only one division.
      */
     @Override
-    public boolean mayHaveLostShares(Movement fact, OperationRef parent) {
+    public Optional<Difference> doubtOfShares(Movement fact, OperationRef parent) {
         if (fact.type() != Movement.Type.CHARGEBACK
                 || !shard.restoration().isUnderWay()
-                || sellersOf(parent).size() < 2) {
-            return false;
+                || sellersOf(parent).size() < 2
+                || fact.amount()
+                        >= ((Checkout) requireNonNull(shard.find(parent.owner()))).soldCard(CheckoutSteps.NO_LEG)) {
+            return Optional.empty();
         }
-        Checkout checkout = (Checkout) requireNonNull(shard.find(parent.owner()));
-        return fact.amount() < checkout.soldCard(CheckoutSteps.NO_LEG);
+        return Optional.of(new Difference(
+                Difference.Cause.SHARES_IN_DOUBT, fact, fact, "", parent.owner(), "", gatewayOf(parent)));
     }
 
     @Override

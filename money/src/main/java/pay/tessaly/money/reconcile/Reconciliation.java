@@ -270,11 +270,7 @@ public final class Reconciliation implements Encodable, Orchestrator.Reconciler,
                 announce(listed.key(), unposted.with(shares), seller, nowMs);
             }
         }
-        if (books.mayHaveLostShares(fact, parent)) {
-            var doubt = new Difference(
-                    Difference.Cause.SHARES_IN_DOUBT, fact, fact, "", checkoutOf(parent), "", books.gatewayOf(parent));
-            breaks.add(doubt, new Sums(), nowMs);
-        }
+        books.doubtOfShares(fact, parent).ifPresent(doubt -> breaks.add(doubt, new Sums(), nowMs));
         if (excess > 0) {
             Movement part = new Movement(fact.id(), fact.type(), fact.currency(), excess, fact.parent());
             Difference.Cause cause = fact.net() < 0 ? Difference.Cause.OVER_REFUNDED : Difference.Cause.DUPLICATE;

@@ -111,6 +111,13 @@ record RestoreSteps(World world) {
         return require("resume", body);
     }
 
+    /** It also waits for every shard to hear of it. */
+    void finish() {
+        Reply reply = world.client().await("DELETE", "/v1/restore", "");
+        Violation.unless(!reply.body().path("searching").asBoolean(true), "the finish failed: %s", reply);
+        world.time().passMs(3000);
+    }
+
     /** Gives the status of a verification. Leaders may still be moving to their places, and each new one starts again. */
     String verify() {
         String status = "running";

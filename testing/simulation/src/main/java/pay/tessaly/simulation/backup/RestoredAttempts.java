@@ -30,6 +30,7 @@ public final class RestoredAttempts extends RestoreScenario {
         resume(steps);
         world.time().passUntil(() -> shoppers.unfinished().isEmpty(), 60_000);
         Violation.unless(shoppers.unfinished().isEmpty(), "after the resume, %s", shoppers.unfinished());
+        steps.finish();
         shoppers.inspect();
     }
 

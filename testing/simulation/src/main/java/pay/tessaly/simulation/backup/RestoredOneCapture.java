@@ -1,17 +1,17 @@
 package pay.tessaly.simulation.backup;
 
-import pay.tessaly.simulation.reconcile.Trade;
-import pay.tessaly.http.Response;
-import pay.tessaly.http.Headers;
-import java.util.stream.Collectors;
-import java.util.Set;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
+import pay.tessaly.simulation.reconcile.Trade;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Violation;
@@ -95,7 +95,10 @@ public final class RestoredOneCapture extends RestoreScenario {
                     "%s is about more than shares",
                     found);
             String resolve = "/v1/reconciliation/breaks/" + found.path("id").asString() + "/resolve";
-            expect(client.await("POST", resolve, "{\"resolution\": \"write_off\", \"note\": \"checked\"}"), "/status", "resolved");
+            expect(
+                    client.await("POST", resolve, "{\"resolution\": \"write_off\", \"note\": \"checked\"}"),
+                    "/status",
+                    "resolved");
         }
         Violation.unless(books().equals(before), "the books had %s, and now have %s", before, books());
         Violation.unless(movements().size() == movedBefore, "money moved again: %s", movements());
@@ -113,8 +116,7 @@ public final class RestoredOneCapture extends RestoreScenario {
                 "only one capture is new among %s",
                 movements());
 
-        Violation.unless(client.await("DELETE", "/v1/restore", "").isSuccess(), "the restore can't be finished");
-        world.time().passMs(3000);
+        steps.finish();
         dispute("shipped", 100);
         Violation.unless(openBreaks().isEmpty(), "a dispute after the finish has opened %s", openBreaks());
     }

@@ -1,6 +1,5 @@
 package pay.tessaly.simulation.world;
 
-import pay.tessaly.money.approval.Approval;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -10,6 +9,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.api.Route;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.money.approval.Approval;
 import tools.jackson.databind.JsonNode;
 
 /** What a key with an allowance can do alone, and what it needs another for. */
