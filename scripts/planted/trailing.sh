@@ -12,6 +12,6 @@ plant refund-taken-before-the-record trailing-stories shard/Intake 'ArchiveMove.
 plant switch-waits-for-a-dead-node trailing-stories control/ArchiveStatus 'nodesLeft.isEmpty() || shardsLeft.isEmpty()' 'nodesLeft.isEmpty()'
 plant promote-ignores-the-feed trailing-stories backup/UnarchivedPayments 'verdicts.containsValue(true)' false
 plant promote-believes-the-operator trailing-stories backup/StandbyPromotion 'body.flag("without_feeds")) {' 'saysItIsWhole) {'
-plant resume-beside-old-nodes trailing-stories backup/StandbyPromotion 'isFenced ? "" : "yes"' '""'
+plant resume-beside-old-nodes trailing-stories backup/StandbyPromotion 'UNFENCED.to(!isFenced)' 'UNFENCED.to(false)'
 plant promote-misses-a-capture trailing-stories reconcile/Reconciler 'matching.standBy(unarchived::notice);' ''
 plant recovery-keeps-old-duties trailing-stories part/ShardLeader 'beganAsStandby = leader.gate().isStandby();' ''

@@ -1,10 +1,11 @@
 package pay.tessaly.api;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.TreeMap;
+import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Setting;
+import pay.tessaly.cluster.placement.SettingFamily;
 
 /**
  * A key as the cluster's settings hold it. A key has 256 random bits, so a fast hash hides it as well as a slow one.
@@ -24,9 +25,13 @@ public record ApiKey(String name, Scope scope, String sha256, long createdAtMs, 
     public static final ApiKey ROOT = new ApiKey("admin", Scope.ADMIN, "", 0, State.LIVE, KeyLimits.NONE);
 
     private static final String PREFIX = "key/";
+    private static final String REVOKED_PREFIX = "revoked-key/";
 
-    public String setting() {
-        return prefixOf(name) + sha256;
+    /** By the name, a slash and the hash. The state is in settings of its own. */
+    private static final SettingFamily<ApiKey> STORED = new SettingFamily<>(PREFIX, ApiKey::parse, ApiKey::value);
+
+    public Setting<ApiKey> setting() {
+        return STORED.at(name + '/' + sha256);
     }
 
     /** How the setting of a key with this name starts. */
@@ -34,12 +39,16 @@ public record ApiKey(String name, Scope scope, String sha256, long createdAtMs, 
         return PREFIX + name + '/';
     }
 
-    public String value() {
+    private String value() {
         return scope.name() + ' ' + createdAtMs + limits.text();
     }
 
-    public static String revocation(String name) {
-        return "revoked-key/" + name;
+    public static Setting<Boolean> revocation(String name) {
+        return Setting.flag(REVOKED_PREFIX + name, "yes");
+    }
+
+    public static int countRevoked(Placement placement) {
+        return placement.settingsUnder(REVOKED_PREFIX).size();
     }
 
     /** Whether it can never work again. */
@@ -49,40 +58,49 @@ public record ApiKey(String name, Scope scope, String sha256, long createdAtMs, 
 
     /** The changes that leave only its name in the settings. */
     public Map<String, String> forgetting() {
-        return Map.of(setting(), "", suspension(name), "", revocation(name), "yes");
+        return Setting.together(
+                setting().removal(),
+                suspension(name).removal(),
+                revocation(name).to(true));
     }
 
-    public static String suspension(String name) {
-        return "suspended-key/" + name;
+    public static Setting<Boolean> suspension(String name) {
+        return Setting.flag("suspended-key/" + name, "yes");
     }
 
-    /** The settings that suspend every key that these have. */
-    public static Map<String, String> suspendAll(NavigableMap<String, String> settings) {
+    /** The settings that suspend every key of this cluster. */
+    public static Map<String, String> suspendAll(Placement placement) {
         Map<String, String> suspensions = new TreeMap<>();
-        all(settings).forEach(key -> suspensions.put(suspension(key.name()), "yes"));
+        all(placement).forEach(key -> suspensions.putAll(suspension(key.name()).to(true)));
         return suspensions;
     }
 
-    private static State stateOf(String name, Map<String, String> settings) {
-        if (settings.containsKey(revocation(name))) {
+    private static State stateOf(String name, Placement placement) {
+        if (revocation(name).in(placement)) {
             return State.REVOKED;
         }
-        return settings.containsKey(suspension(name)) ? State.SUSPENDED : State.LIVE;
+        return suspension(name).in(placement) ? State.SUSPENDED : State.LIVE;
     }
 
-    public static List<ApiKey> all(NavigableMap<String, String> settings) {
-        List<ApiKey> keys = new ArrayList<>();
-        settings.subMap(PREFIX, PREFIX + Character.MAX_VALUE).forEach((setting, value) -> {
-            String[] path = setting.split("/");
-            String[] fields = value.split(" ");
-            keys.add(new ApiKey(
-                    path[1],
-                    Scope.valueOf(fields[0]),
-                    path[2],
-                    Long.parseLong(fields[1]),
-                    stateOf(path[1], settings),
-                    KeyLimits.of(List.of(fields).subList(2, fields.length))));
-        });
-        return keys;
+    public static List<ApiKey> all(Placement placement) {
+        return STORED.allIn(placement).values().stream()
+                .map(key -> key.in(stateOf(key.name, placement)))
+                .toList();
+    }
+
+    private ApiKey in(State other) {
+        return new ApiKey(name, scope, sha256, createdAtMs, other, limits);
+    }
+
+    private static ApiKey parse(String key, String text) {
+        String[] path = key.split("/");
+        String[] fields = text.split(" ");
+        return new ApiKey(
+                path[0],
+                Scope.valueOf(fields[0]),
+                path[1],
+                Long.parseLong(fields[1]),
+                State.LIVE,
+                KeyLimits.of(List.of(fields).subList(2, fields.length)));
     }
 }

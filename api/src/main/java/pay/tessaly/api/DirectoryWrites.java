@@ -16,6 +16,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Setting;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.money.part.AuditLog.Dated;
@@ -54,9 +55,12 @@ public record DirectoryWrites(Exchange exchange, @Nullable String subject, Strin
         return new DirectoryWrites(exchange, null);
     }
 
-    /** Changes one of {@link Placement#settings}. An empty value removes it. */
-    public void configure(String name, String value, Runnable then) {
-        revise(name, _ -> Map.of(name, value), then);
+    public <T> void configure(Setting<T> setting, T value, Runnable then) {
+        revise(setting.name(), _ -> setting.to(value), then);
+    }
+
+    public void remove(Setting<?> setting, Runnable then) {
+        revise(setting.name(), _ -> setting.removal(), then);
     }
 
     /**

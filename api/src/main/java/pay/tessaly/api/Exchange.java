@@ -327,11 +327,6 @@ public final class Exchange {
         return effects > 0;
     }
 
-    /** See {@link DirectoryWrites#configure}. */
-    public void configure(String name, String value, Runnable then) {
-        new DirectoryWrites(this).configure(name, value, then);
-    }
-
     /** False while a key or a secret may have been withdrawn without this node knowing. */
     public boolean hasCurrentSettings() {
         return reactor.view().settings().isValid(startedMs);

@@ -71,7 +71,7 @@ public final class Keyring {
         loadedFrom = placement;
         lastKey = null;
         byHash.clear();
-        for (ApiKey key : ApiKey.all(placement.settings())) {
+        for (ApiKey key : ApiKey.all(placement)) {
             byHash.put(ByteBuffer.wrap(HexFormat.of().parseHex(key.sha256())), key);
         }
         byHash.put(rootHash, ApiKey.ROOT);

@@ -8,6 +8,7 @@ import java.util.TreeMap;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.SettingFamily;
 
 /**
  * Where this cluster's history parted from that of a cluster which it was restored from. It stays in the settings.
@@ -15,25 +16,26 @@ import pay.tessaly.cluster.placement.Placement;
  * @param historyEnds by shard, how much of the history the two share
  */
 public record RestorePoint(long clusterId, long takenAtMs, Map<Integer, Long> historyEnds) {
-    private static final String PREFIX = "restore-point/";
+    private static final SettingFamily<RestorePoint> IN_ORDER =
+            new SettingFamily<>("restore-point/", (_, text) -> parse(text), RestorePoint::text);
 
     /** Oldest first. */
     static List<RestorePoint> allIn(Placement placement) {
-        return placement.settings().subMap(PREFIX, PREFIX + Character.MAX_VALUE).values().stream()
-                .map(RestorePoint::parse)
-                .toList();
+        return List.copyOf(IN_ORDER.allIn(placement).values());
     }
 
     public void addTo(Placement old, Map<String, String> settings) {
+        settings.putAll(IN_ORDER.at("%06d".formatted(allIn(old).size())).to(this));
+    }
+
+    private String text() {
         Encoder out = new Encoder()
                 .number(clusterId)
                 .number(takenAtMs)
                 .list(
                         new TreeMap<>(historyEnds).entrySet(),
                         (end, to) -> to.number(end.getKey()).number(end.getValue()));
-        settings.put(
-                PREFIX + "%06d".formatted(allIn(old).size()),
-                Base64.getEncoder().encodeToString(out.toBytes()));
+        return Base64.getEncoder().encodeToString(out.toBytes());
     }
 
     private static RestorePoint parse(String value) {

@@ -75,8 +75,8 @@ final class NodeGateways {
     }
 
     private static List<Lease> declaredIn(Placement placement) {
-        var accounts = new GatewayAccounts(placement.settings());
-        return GatewayRoster.in(placement.settings()).all().stream()
+        var accounts = GatewayAccounts.of(placement);
+        return GatewayRoster.of(placement).all().stream()
                 .map(entry -> Lease.declared(
                         accounts.rateOf(entry),
                         entry.rates().refunds(),

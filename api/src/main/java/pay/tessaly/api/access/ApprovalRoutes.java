@@ -126,9 +126,7 @@ public record ApprovalRoutes(Map<String, Route> guarded) {
     private void approve(Exchange exchange, Approval found) {
         requireAmount(exchange, found.request());
         if (found.status() == Approval.Status.AWAITING_APPROVAL
-                && exchange.placement()
-                        .settings()
-                        .containsKey(ApiKey.revocation(found.requester().key()))) {
+                && ApiKey.revocation(found.requester().key()).in(exchange.placement())) {
             throw Problem.conflict(
                     "key_revoked", "the key that asked for this was revoked; reject it, and let another key reopen it");
         }

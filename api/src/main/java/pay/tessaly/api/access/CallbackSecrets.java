@@ -15,6 +15,7 @@ import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Setting;
 import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
@@ -28,26 +29,40 @@ import pay.tessaly.money.saga.GatewaySet;
  */
 public final class CallbackSecrets {
     private static final Logger LOG = LoggerFactory.getLogger(CallbackSecrets.class);
-    private static final String SETTING = "webhook-secret";
+
     private static final long USUAL_OVERLAP_S = 24 * 3600;
     private static final long MAX_OVERLAP_S = 30 * USUAL_OVERLAP_S;
 
     /** In place of a sealed secret: {@code TPAY_WEBHOOK_SECRET}. */
     private static final String CONFIGURED = "-";
 
-    private static final String NEVER_ROTATED = CONFIGURED + ' ' + CONFIGURED + " 0";
-
     /** In place of a sealed secret: one that signs nothing. */
     private static final String NONE = GatewayEntry.DISTRUSTED;
 
+    /** The cluster's two secrets, each sealed. */
+    private record Sealed(String current, String previous, long previousUntilMs) {
+        static Sealed parse(String text) {
+            String[] words = text.split(" ", -1);
+            return new Sealed(words[0], words[1], Long.parseLong(words[2]));
+        }
+
+        String text() {
+            return current + ' ' + previous + ' ' + previousUntilMs;
+        }
+    }
+
+    private static final Sealed NEVER_ROTATED = new Sealed(CONFIGURED, CONFIGURED, 0);
+    private static final Setting<Sealed> SETTING =
+            Setting.of("webhook-secret", Sealed::parse, Sealed::text).withDefault(NEVER_ROTATED);
+    private static final Function<Placement, Sealed> READER = SETTING::in;
+
     /** For a restored cluster, whose secret may have leaked and been replaced since. It polls until it is given one. */
-    public static final Map<String, String> DISTRUSTED = Map.of(SETTING, NONE + ' ' + NONE + " 0");
+    public static final Map<String, String> DISTRUSTED = SETTING.to(new Sealed(NONE, NONE, 0));
 
     private record Opened(
-            String setting,
+            Sealed sealed,
             @Nullable WebhookSecret current,
-            @Nullable WebhookSecret previous,
-            long previousUntilMs) {}
+            @Nullable WebhookSecret previous) {}
 
     private final WebhookSecret configured;
     private final Seal seal;
@@ -59,7 +74,7 @@ public final class CallbackSecrets {
     public CallbackSecrets(WebhookSecret configured, Seal seal) {
         this.configured = configured;
         this.seal = seal;
-        opened = new Opened(NEVER_ROTATED, configured, configured, 0);
+        opened = new Opened(NEVER_ROTATED, configured, configured);
     }
 
     /** The gateways that may have sent the request. If any may, that is {@link GatewaySet#ALL}. */
@@ -81,28 +96,31 @@ public final class CallbackSecrets {
 
     private @Nullable WebhookSecret secretOf(GatewayEntry entry) {
         Opened known = ofGateways.get(entry.place());
-        if (known == null || !known.setting.equals(entry.sealedSecret())) {
-            known = new Opened(entry.sealedSecret(), open(entry.sealedSecret()), null, 0);
+        if (known == null || !known.sealed.current.equals(entry.sealedSecret())) {
+            known = open(new Sealed(entry.sealedSecret(), NONE, 0));
             ofGateways.put(entry.place(), known);
         }
         return known.current;
     }
 
     private boolean hasClustersSignature(Exchange exchange) {
-        String setting = setting(exchange);
+        Sealed sealed = newest(exchange);
         Opened now = opened;
-        if (!now.setting.equals(setting)) {
-            String[] fields = setting.split(" ");
-            now = new Opened(setting, open(fields[0]), open(fields[1]), Long.parseLong(fields[2]));
+        if (!now.sealed.equals(sealed)) {
+            now = open(sealed);
             opened = now;
         }
         long wallMs = exchange.reactor().loop().wallMs();
         return hasSigned(now.current, exchange, wallMs)
-                || (wallMs < now.previousUntilMs && hasSigned(now.previous, exchange, wallMs));
+                || (wallMs < sealed.previousUntilMs && hasSigned(now.previous, exchange, wallMs));
     }
 
     private static boolean hasSigned(@Nullable WebhookSecret secret, Exchange exchange, long wallMs) {
         return secret != null && secret.hasSigned(exchange.request(), wallMs);
+    }
+
+    private Opened open(Sealed sealed) {
+        return new Opened(sealed, open(sealed.current), open(sealed.previous));
     }
 
     private @Nullable WebhookSecret open(String sealed) {
@@ -143,19 +161,16 @@ public final class CallbackSecrets {
         long untilMs = wallMs + 1000 * body.whole("overlap_s", 0, MAX_OVERLAP_S, USUAL_OVERLAP_S);
         requireCurrentSettings(exchange);
         Function<Placement, Map<String, String>> rotated = placement -> {
-            String previous =
-                    untilMs == wallMs ? NONE : previous(settingIn(placement).split(" "), secret, wallMs);
-            return Map.of(
-                    SETTING, seal.close(secret) + ' ' + previous + ' ' + (previous.equals(NONE) ? wallMs : untilMs));
+            String previous = untilMs == wallMs ? NONE : previous(SETTING.in(placement), secret, wallMs);
+            return SETTING.to(new Sealed(seal.close(secret), previous, previous.equals(NONE) ? wallMs : untilMs));
         };
-        new DirectoryWrites(exchange).revise(SETTING, rotated, () -> {
+        new DirectoryWrites(exchange).revise(SETTING.name(), rotated, () -> {
             LOG.info("the key {} rotated the webhook secret", exchange.keyName());
-            String[] saved = settingIn(exchange.placement()).split(" ", -1);
-            long savedUntilMs = Long.parseLong(saved[2]);
+            Sealed saved = SETTING.in(exchange.placement());
             Runnable answer = () -> exchange.json(
-                    200, json -> json.writeStringProperty("previous_valid_until", Json.time(savedUntilMs)));
+                    200, json -> json.writeStringProperty("previous_valid_until", Json.time(saved.previousUntilMs)));
             // A secret that now overlaps may have pushed an older one out.
-            if (untilMs == wallMs || !saved[1].equals(NONE)) {
+            if (untilMs == wallMs || !saved.previous.equals(NONE)) {
                 exchange.onceOldSettingsExpire(answer);
             } else {
                 exchange.onceOldSettingsCannotLast(answer);
@@ -164,33 +179,29 @@ public final class CallbackSecrets {
     }
 
     /** The sealed secret that overlaps with a new one. */
-    private String previous(String[] before, String secret, long wallMs) {
-        if (before[0].equals(CONFIGURED)) {
+    private String previous(Sealed before, String secret, long wallMs) {
+        if (before.current.equals(CONFIGURED)) {
             // The variable may be given the new secret while the old one still overlaps.
             return seal.close(configured.written());
         }
-        if (before[0].equals(NONE)) {
+        if (before.current.equals(NONE)) {
             return NONE;
         }
-        String current = seal.open(before[0]);
+        String current = seal.open(before.current);
         if (secret.equals(current)) {
-            return wallMs < Long.parseLong(before[2]) ? before[1] : NONE;
+            return wallMs < before.previousUntilMs ? before.previous : NONE;
         }
-        return current == null ? NONE : before[0];
+        return current == null ? NONE : before.current;
     }
 
-    private static String setting(Exchange exchange) {
+    private static Sealed newest(Exchange exchange) {
         requireCurrentSettings(exchange);
-        return settingIn(requireNonNull(exchange.reactor().view().settings().newest()));
+        return requireNonNull(exchange.reactor().view().settings().newest()).derive(READER);
     }
 
     private static void requireCurrentSettings(Exchange exchange) {
         if (!exchange.hasCurrentSettings()) {
             throw Problem.unavailable("this node is out of touch with the cluster, so its webhook secret may be old");
         }
-    }
-
-    private static String settingIn(Placement placement) {
-        return placement.settings().getOrDefault(SETTING, NEVER_ROTATED);
     }
 }

@@ -77,7 +77,7 @@ public final class KeyRoutes {
                 limits(exchange, body, scope));
         new DirectoryWrites(exchange, name).revise(ApiKey.prefixOf(name), placement -> add(key, placement), () -> {
             // Another copy of this request may have made the key, with a secret that only its answer had.
-            if (!exchange.placement().settings().containsKey(key.setting())) {
+            if (!key.setting().isSetIn(exchange.placement())) {
                 throw nameTaken();
             }
             LOG.info("the key {} made the {} key {}", exchange.keyName(), scope.label(), name);
@@ -121,10 +121,10 @@ public final class KeyRoutes {
                 || !placement.settingsUnder(ApiKey.prefixOf(key.name())).isEmpty()) {
             throw nameTaken();
         }
-        Map<String, String> changes = new TreeMap<>(Map.of(key.setting(), key.value()));
-        List<ApiKey> all = ApiKey.all(placement.settings());
+        Map<String, String> changes = new TreeMap<>(key.setting().to(key));
+        List<ApiKey> all = ApiKey.all(placement);
         if (all.size() >= MAX_KEYS) {
-            if (placement.settingsUnder(ApiKey.revocation("")).size() >= MAX_RETIRED_NAMES) {
+            if (ApiKey.countRevoked(placement) >= MAX_RETIRED_NAMES) {
                 throw Problem.conflict(
                         "too_many_keys", "a cluster remembers at most " + MAX_RETIRED_NAMES + " retired keys");
             }
@@ -140,7 +140,7 @@ public final class KeyRoutes {
     }
 
     private static boolean isRevoked(String name, Placement placement) {
-        return placement.settings().containsKey(ApiKey.revocation(name));
+        return ApiKey.revocation(name).in(placement);
     }
 
     private static Problem nameTaken() {
@@ -164,8 +164,10 @@ public final class KeyRoutes {
         }
         // Only the directory can say that there is no such key: another node may just have made it.
         String prefix = ApiKey.prefixOf(name);
-        Function<Placement, Map<String, String>> revocation = placement ->
-                placement.settingsUnder(prefix).isEmpty() ? Map.of() : Map.of(ApiKey.revocation(name), "yes");
+        Function<Placement, Map<String, String>> revocation =
+                placement -> placement.settingsUnder(prefix).isEmpty()
+                        ? Map.of()
+                        : ApiKey.revocation(name).to(true);
         new DirectoryWrites(exchange).revise(prefix, revocation, () -> {
             if (!isRevoked(name, exchange.placement())) {
                 throw Problem.notFound("no key had this name when the call was first made");
@@ -182,7 +184,7 @@ public final class KeyRoutes {
             throw new Problem(409, "key_revoked", "a revocation is final; make a new key");
         }
         var _ = find(exchange, name);
-        exchange.configure(ApiKey.suspension(name), "", () -> {
+        new DirectoryWrites(exchange).remove(ApiKey.suspension(name), () -> {
             LOG.info("the key {} reinstated the key {}", exchange.keyName(), name);
             ApiKey key = find(exchange, name);
             exchange.json(200, json -> show(key, json));
@@ -197,7 +199,7 @@ public final class KeyRoutes {
     }
 
     private static List<ApiKey> keys(Exchange exchange) {
-        return ApiKey.all(exchange.placement().settings());
+        return ApiKey.all(exchange.placement());
     }
 
     private static void show(ApiKey key, JsonBuffer json) {

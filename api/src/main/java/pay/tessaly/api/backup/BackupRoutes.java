@@ -112,8 +112,7 @@ public final class BackupRoutes {
 
     /** Only the command knows that a backup was written to its end. */
     private static void noteLast(Exchange exchange) {
-        Map<String, String> changes =
-                new TreeMap<>(Map.of(LastBackup.SETTING, Long.toString(number(exchange, "taken_at_ms"))));
+        Map<String, String> changes = new TreeMap<>(LastBackup.TAKEN_AT_MS.to(number(exchange, "taken_at_ms")));
         GatewayRoster roster = GatewayRoster.of(exchange.placement());
         if (exchange.target().whole("expects_gateways", 0, 1, 0) == 1) {
             changes.putAll(LaterGateways.FROM_NOW_ON);
@@ -121,7 +120,8 @@ public final class BackupRoutes {
             throw new Problem(
                     409, "backup_needed", "a gateway was added while this backup was being taken; take another");
         }
-        new DirectoryWrites(exchange).revise(LastBackup.SETTING, _ -> changes, () -> answer(exchange, new byte[0]));
+        new DirectoryWrites(exchange)
+                .revise(LastBackup.TAKEN_AT_MS.name(), _ -> changes, () -> answer(exchange, new byte[0]));
     }
 
     private static void image(Exchange exchange) {

@@ -4,16 +4,19 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.payments.ResentPayments;
+import pay.tessaly.cluster.placement.Setting;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.EveryGateway;
 import pay.tessaly.engine.gateway.GatewayEntry;
@@ -45,7 +48,7 @@ public record LostHolds(GatewayLinks links, Function<Reactor, Gateways> gateways
     private static final long LIST_TIMEOUT_MS = 4000;
 
     /** The id of the cluster whose operator has given the providers' whole lists. Each restore changes the id. */
-    private static final String LISTED_IN = "holds-listed-in";
+    private static final Setting<Long> LISTED_IN = Setting.number("holds-listed-in");
 
     public List<Route> routes() {
         return List.of(
@@ -65,8 +68,9 @@ public record LostHolds(GatewayLinks links, Function<Reactor, Gateways> gateways
         client.send(OpenHolds.request(links.flags().key(), after), LIST_TIMEOUT_MS, answer -> {
             client.close();
             exchange.run(() -> {
-                boolean wasListed =
-                        idOf(exchange).equals(exchange.placement().settings().get(LISTED_IN));
+                boolean wasListed = LISTED_IN
+                        .findIn(exchange.placement())
+                        .equals(Optional.of(exchange.placement().clusterId()));
                 OpenHolds page =
                         wasListed && answer.status() == 404 ? new OpenHolds(List.of(), "") : OpenHolds.in(answer);
                 if (page == null || (!after.isEmpty() && page.next().equals(after))) {
@@ -91,10 +95,6 @@ public record LostHolds(GatewayLinks links, Function<Reactor, Gateways> gateways
         });
     }
 
-    private static String idOf(Exchange exchange) {
-        return Long.toString(exchange.placement().clusterId());
-    }
-
     private static @Nullable OperationRef holdOf(Exchange exchange, String reference) {
         OperationRef ref = new References(exchange.placement().clusterName()).parse(reference);
         return ref != null && ref.kind() == OperationRef.Kind.AUTHORIZATION ? ref : null;
@@ -104,8 +104,11 @@ public record LostHolds(GatewayLinks links, Function<Reactor, Gateways> gateways
         requireFinished(exchange);
         Fields body = exchange.body(Set.of("references"));
         if (!body.has("references")) {
-            exchange.configure(
-                    LISTED_IN, idOf(exchange), () -> exchange.onceSpread(() -> releaseFirst(exchange, List.of())));
+            new DirectoryWrites(exchange)
+                    .configure(
+                            LISTED_IN,
+                            exchange.placement().clusterId(),
+                            () -> exchange.onceSpread(() -> releaseFirst(exchange, List.of())));
             return;
         }
         List<OperationRef> refs = new ArrayList<>();

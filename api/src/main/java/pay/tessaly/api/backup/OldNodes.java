@@ -8,6 +8,7 @@ import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Setting;
 import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayLinks;
 import pay.tessaly.engine.gateway.GatewayRoster;
@@ -20,7 +21,7 @@ import pay.tessaly.engine.gateway.UsedKeys;
  */
 record OldNodes(GatewayLinks links) {
     /** Set while a cluster that was promoted after a take-over lacks that proof. It can't be resumed until then. */
-    static final String UNFENCED = "old-nodes-unfenced";
+    static final Setting<Boolean> UNFENCED = Setting.flag("old-nodes-unfenced", "yes");
 
     static final String HOW_TO_FENCE =
             "with the old nodes' revoked gateway keys in TPAY_OLD_GATEWAY_KEYS, or with --old-nodes-destroyed";
@@ -28,7 +29,7 @@ record OldNodes(GatewayLinks links) {
     private static final int MAX_KEYS = 100;
 
     static boolean areUnfenced(Placement placement) {
-        return placement.settings().containsKey(UNFENCED);
+        return UNFENCED.in(placement);
     }
 
     static Problem unfenced() {

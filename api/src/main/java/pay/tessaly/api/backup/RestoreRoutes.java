@@ -255,15 +255,16 @@ public final class RestoreRoutes {
 
     /** An operator's own pause stays. */
     private static void lift(Exchange exchange, Intake kind, Runnable then) {
-        if (!RestoredSettings.pauses(exchange.placement(), kind)) {
+        if (!kind.isPausedByRestore(exchange.placement())) {
             then.run();
             return;
         }
         long wallMs = exchange.reactor().loop().wallMs();
-        new DirectoryWrites(exchange).revise(kind.setting(), now -> RestoredSettings.lifting(now, kind, wallMs), () -> {
-            LOG.info("the key {} ended the restore's pause of {}", exchange.keyName(), Json.name(kind));
-            then.run();
-        });
+        new DirectoryWrites(exchange)
+                .revise(kind.pause().name(), now -> RestoredSettings.lifting(now, kind, wallMs), () -> {
+                    LOG.info("the key {} ended the restore's pause of {}", exchange.keyName(), Json.name(kind));
+                    then.run();
+                });
     }
 
     private static void requireRestored(Exchange exchange) {

@@ -35,7 +35,9 @@ record StandbyPromotion(ArchiveControl archive, OldNodes oldNodes, UnarchivedPay
             promoteStandby(exchange, body, isFenced, then);
         } else if (isFenced && OldNodes.areUnfenced(exchange.placement())) {
             oldNodes.check(
-                    exchange, body, () -> exchange.configure(OldNodes.UNFENCED, "", () -> exchange.onceSpread(then)));
+                    exchange,
+                    body,
+                    () -> new DirectoryWrites(exchange).remove(OldNodes.UNFENCED, () -> exchange.onceSpread(then)));
         } else {
             then.run();
         }
@@ -106,7 +108,7 @@ record StandbyPromotion(ArchiveControl archive, OldNodes oldNodes, UnarchivedPay
                         standby -> {
                             Map<String, String> changes = new TreeMap<>(recoveryOf(standby));
                             if (StandbySetting.isOn(standby)) {
-                                changes.put(OldNodes.UNFENCED, isFenced ? "" : "yes");
+                                changes.putAll(OldNodes.UNFENCED.to(!isFenced));
                             }
                             return changes;
                         },
@@ -123,7 +125,7 @@ record StandbyPromotion(ArchiveControl archive, OldNodes oldNodes, UnarchivedPay
     }
 
     private static void endStandby(Exchange exchange, Runnable then) {
-        exchange.configure(StandbySetting.NAME, "", () -> {
+        new DirectoryWrites(exchange).remove(StandbySetting.SETTING, () -> {
             LOG.info("the key {} promoted this cluster", exchange.keyName());
             exchange.onceSpread(then);
         });

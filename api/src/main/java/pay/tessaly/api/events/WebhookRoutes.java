@@ -51,7 +51,7 @@ public record WebhookRoutes(Seal seal) {
     private void put(Exchange exchange) {
         String id = exchange.id(3, "id");
         Fields body = exchange.body(Set.of("url", "types", "secret"));
-        if (!exchange.placement().settings().containsKey(Webhook.settingName(id))) {
+        if (!Webhook.BY_ID.at(id).isSetIn(exchange.placement())) {
             new CardCheck(exchange).newlyChecked("id", id);
         }
         URI url = url(body);
@@ -101,7 +101,7 @@ public record WebhookRoutes(Seal seal) {
                 : fresh.types();
         Webhook next = new Webhook(fresh.id(), fresh.url(), types, sealed, known.createdAtMs(), known.starts());
         Map<String, String> changes = new TreeMap<>(WebhookSuspension.onMove(known, next, placement));
-        changes.put(Webhook.settingName(next.id()), next.settingValue());
+        changes.putAll(Webhook.BY_ID.at(next.id()).to(next));
         return changes;
     }
 
@@ -151,14 +151,14 @@ public record WebhookRoutes(Seal seal) {
         if (CardCheck.isSuspect(id)) {
             var _ = find(exchange, id);
         }
-        exchange.configure(
-                Webhook.settingName(id), "", () -> exchange.json(200, json -> json.writeStringProperty("id", id)));
+        new DirectoryWrites(exchange)
+                .remove(Webhook.BY_ID.at(id), () -> exchange.json(200, json -> json.writeStringProperty("id", id)));
     }
 
     private static void reinstate(Exchange exchange) {
         Webhook webhook = find(exchange, exchange.id(3, "id"));
-        exchange.configure(
-                WebhookSuspension.setting(webhook), "", () -> exchange.json(200, json -> view(webhook, json)));
+        new DirectoryWrites(exchange)
+                .remove(WebhookSuspension.setting(webhook), () -> exchange.json(200, json -> view(webhook, json)));
     }
 
     private static void list(Exchange exchange) {

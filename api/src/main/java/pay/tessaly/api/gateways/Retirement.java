@@ -7,6 +7,7 @@ import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Setting;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayRoster;
@@ -24,14 +25,14 @@ record Retirement(Exchange exchange, int place) {
     /** How that setting and the gateways' own start. */
     static final String WITH_GATEWAYS = "gateway";
 
-    private static String settingOf(int place) {
-        return "gateway-retiring/" + place;
+    private static Setting<GatewayEntry.State> stateBefore(int place) {
+        return Setting.of("gateway-retiring/" + place, GatewayEntry.State::valueOf, GatewayEntry.State::name);
     }
 
     /** A request that ended as unknown may have left one half done. */
     static boolean isDue(Placement placement, GatewayEntry before, GatewayEntry after) {
         return after.isRetired()
-                && (!before.isRetired() || placement.settings().containsKey(settingOf(before.place())));
+                && (!before.isRetired() || stateBefore(before.place()).isSetIn(placement));
     }
 
     /**
@@ -46,7 +47,7 @@ record Retirement(Exchange exchange, int place) {
         if (!isIdle && isDue(placement, before, after)) {
             throw Problem.unavailable("the gateway has changed meanwhile; send the request again");
         }
-        return Map.of(settingOf(before.place()), "");
+        return stateBefore(before.place()).removal();
     }
 
     void run(GatewayEntry.State state, Runnable ifIdle) {
@@ -58,7 +59,7 @@ record Retirement(Exchange exchange, int place) {
                                 placement -> shut(placement, state),
                                 () -> exchange.onceSpread(() -> findWork(ifIdle, this::goBack))),
                 refusal -> {
-                    if (exchange.placement().settings().containsKey(settingOf(place))) {
+                    if (stateBefore(place).isSetIn(exchange.placement())) {
                         goBack(refusal);
                     } else {
                         throw refusal;
@@ -72,7 +73,7 @@ record Retirement(Exchange exchange, int place) {
             return Map.of();
         }
         Map<String, String> changes = new TreeMap<>(entry.in(state).asSetting());
-        changes.put(settingOf(place), entry.state().name());
+        changes.putAll(stateBefore(place).to(entry.state()));
         return changes;
     }
 
@@ -83,11 +84,10 @@ record Retirement(Exchange exchange, int place) {
     }
 
     private Map<String, String> reopened(Placement placement) {
-        String before = placement.settings().get(settingOf(place));
-        Map<String, String> changes = new TreeMap<>(Map.of(settingOf(place), ""));
+        GatewayEntry.State before = stateBefore(place).findIn(placement).orElse(null);
+        Map<String, String> changes = new TreeMap<>(stateBefore(place).removal());
         if (before != null && entryIn(placement).isRetired()) {
-            changes.putAll(
-                    entryIn(placement).in(GatewayEntry.State.valueOf(before)).asSetting());
+            changes.putAll(entryIn(placement).in(before).asSetting());
         }
         return changes;
     }

@@ -19,6 +19,7 @@ import pay.tessaly.cluster.placement.ArchiveMove;
 import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.ArchiveSetting.Stage;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Setting;
 import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.engine.json.Json;
@@ -56,12 +57,12 @@ record ArchiveRoutes(ArchiveControl archive) {
         if (isDone.test(exchange.placement())) {
             new DirectoryWrites(exchange)
                     .revise(
-                            ArchiveSetting.NAME,
+                            ArchiveSetting.PREFIX,
                             placement -> body.has("wait") ? switched(placement, waits) : Map.of(),
                             () -> show(exchange));
             return;
         }
-        String spare = exchange.placement().settings().get(Tiering.SPARE_STORE);
+        String spare = Tiering.SPARE_STORE.findIn(exchange.placement()).orElse(null);
         onceOpen(
                 exchange,
                 url,
@@ -69,7 +70,7 @@ record ArchiveRoutes(ArchiveControl archive) {
                 spare == null || StoreAddress.overlap(spare, url) ? null : spare,
                 () -> new DirectoryWrites(exchange)
                         .revise(
-                                ArchiveSetting.NAME,
+                                ArchiveSetting.PREFIX,
                                 placement -> isDone.test(placement)
                                         ? Map.of()
                                         : ArchiveMove.to(archive.newEpoch(placement, url, waits), placement),
@@ -138,7 +139,7 @@ record ArchiveRoutes(ArchiveControl archive) {
         exchange.requireLevel(FeatureLevel.V0_5);
         new DirectoryWrites(exchange)
                 .revise(
-                        ArchiveSetting.NAME,
+                        ArchiveSetting.PREFIX,
                         placement -> {
                             ArchiveSetting setting = settled(placement);
                             if (setting != null
@@ -166,7 +167,7 @@ record ArchiveRoutes(ArchiveControl archive) {
         String spares = body.has("spare_url") ? addressIn(body, "spare_url") : null;
         exchange.requireLevel(FeatureLevel.V0_7);
         Runnable save = () -> new DirectoryWrites(exchange)
-                .revise(ArchiveSetting.NAME, placement -> keeping(placement, bytes, spares), () -> show(exchange));
+                .revise(ArchiveSetting.PREFIX, placement -> keeping(placement, bytes, spares), () -> show(exchange));
         ArchiveSetting setting = ArchiveSetting.of(exchange.placement());
         if (spares == null || setting == null || StoreAddress.overlap(spares, setting.url())) {
             save.run();
@@ -204,14 +205,12 @@ record ArchiveRoutes(ArchiveControl archive) {
                     "no_spare",
                     "evicted history must outlive the loss of the archive's store, so name another bucket, or a folder outside it, with --spare");
         }
-        String kept = Long.toString(bytes);
-        return spares == null
-                ? Map.of(Tiering.BUDGET, kept)
-                : Map.of(Tiering.BUDGET, kept, Tiering.SPARE_STORE, spares);
+        Map<String, String> budget = Tiering.BUDGET.to(bytes);
+        return spares == null ? budget : Setting.together(budget, Tiering.SPARE_STORE.to(spares));
     }
 
     private static Map<String, String> change(ArchiveSetting setting) {
-        return Map.of(ArchiveSetting.NAME, setting.value());
+        return ArchiveSetting.SETTING.to(setting);
     }
 
     private void show(Exchange exchange) {
@@ -235,7 +234,8 @@ record ArchiveRoutes(ArchiveControl archive) {
             }
             boolean evicts = status.evicted() > 0 || Tiering.budgetBytes(placement) != Tiering.KEEP_ALL;
             json.writeBooleanProperty("needs_spare", evicts && !Tiering.hasSecondStore(placement));
-            Json.optional(json, "spare_url", placement.settings().getOrDefault(Tiering.SPARE_STORE, ""));
+            Json.optional(
+                    json, "spare_url", Tiering.SPARE_STORE.findIn(placement).orElse(""));
             Json.objects(
                     json,
                     "problems",

@@ -2,7 +2,6 @@ package pay.tessaly.api.operations;
 
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.api.DirectoryWrites;
@@ -10,10 +9,10 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.SettingsRead;
-import pay.tessaly.api.backup.RestoredSettings;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.shard.Intake;
+import pay.tessaly.engine.shard.Pause;
 
 /** Pausing and resuming new work. */
 public final class IntakeRoutes {
@@ -32,7 +31,7 @@ public final class IntakeRoutes {
                 .findFirst()
                 .orElseThrow(() -> Problem.invalid("kind", "must be checkouts, refunds or payouts"));
         new DirectoryWrites(exchange)
-                .revise(kind.setting(), placement -> Map.of(kind.setting(), value(placement, kind, paused)), () -> {
+                .revise(kind.pause().name(), placement -> kind.pause().to(ordered(placement, kind, paused)), () -> {
                     LOG.info("the key {} {} {}", exchange.keyName(), paused ? "paused" : "resumed", Json.name(kind));
                     if (paused) {
                         exchange.onceSpread(() -> show(exchange));
@@ -42,20 +41,17 @@ public final class IntakeRoutes {
                 });
     }
 
-    static String value(Placement placement, Intake kind, boolean paused) {
+    private static Pause ordered(Placement placement, Intake kind, boolean paused) {
         if (!paused && kind.awaitsOperator(placement)) {
             throw new Problem(409, "not_reconciled", "the cluster was restored; run `tpay open-payouts`");
         }
-        if (!RestoredSettings.pauses(placement, kind)) {
-            return paused ? "yes" : "";
+        if (!paused && kind.isPausedByRestore(placement)) {
+            throw new Problem(
+                    409,
+                    "not_reconciled",
+                    "the cluster was restored; run `tpay " + (kind == Intake.CHECKOUTS ? "promote`" : "recover`"));
         }
-        if (paused) {
-            return RestoredSettings.pause(true);
-        }
-        throw new Problem(
-                409,
-                "not_reconciled",
-                "the cluster was restored; run `tpay " + (kind == Intake.CHECKOUTS ? "promote`" : "recover`"));
+        return kind.pause().in(placement).withOperator(paused);
     }
 
     private static void show(Exchange exchange) {

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import pay.tessaly.api.BySettings;
+import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
@@ -59,8 +60,8 @@ final class LeaderZoneRoutes {
     }
 
     private static void configure(Exchange exchange, LeaderZones zones) {
-        exchange.configure(
-                LeaderZones.SETTING, zones.toSetting(), () -> exchange.json(200, json -> show(zones, "zone", json)));
+        new DirectoryWrites(exchange)
+                .configure(LeaderZones.SETTING, zones, () -> exchange.json(200, json -> show(zones, "zone", json)));
     }
 
     static void show(LeaderZones zones, String nameOfFirst, JsonBuffer json) {

@@ -9,6 +9,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.replica.LossConsent;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.shard.Intake;
+import pay.tessaly.engine.shard.Pause;
 
 /** Pauses all intake, as an operator would, for the shards that are about to go on after a loss. It runs on reactor 0. */
 public final class LossPause {
@@ -32,10 +33,10 @@ public final class LossPause {
     private void step() {
         Placement placement = reactor.view().newest();
         for (Intake kind : Intake.values()) {
-            String paused = IntakeRoutes.value(placement, kind, true);
-            if (!paused.equals(placement.settings().get(kind.setting()))) {
-                var pause =
-                        new DirectoryCommand.Configure(reactor.loop().random().nextLong(), kind.setting(), paused);
+            Pause now = kind.pause().in(placement);
+            if (!now.byOperator()) {
+                var pause = DirectoryCommand.Configure.of(
+                        reactor.loop().random().nextLong(), kind.pause(), now.withOperator(true));
                 reactor.router()
                         .write(Shard.DIRECTORY_ID, pause, _ -> reactor.loop().schedule(STEP_MS, this::step));
                 return;

@@ -1,9 +1,11 @@
 package pay.tessaly.api.operations;
 
 import java.util.Set;
+import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Route;
+import pay.tessaly.cluster.placement.Setting;
 import pay.tessaly.cluster.placement.Splits;
 import pay.tessaly.engine.shard.ShardKinds;
 
@@ -29,13 +31,15 @@ final class ShardCountRoutes {
     }
 
     private static void configure(Exchange exchange, long count) {
-        exchange.configure(
-                Splits.countSetting(ShardKinds.CHECKOUT),
-                count == 0 ? "" : Long.toString(count),
-                () -> exchange.json(200, json -> {
-                    if (count > 0) {
-                        json.writeNumberProperty("count", count);
-                    }
-                }));
+        Setting<Long> setting = Splits.countSetting(ShardKinds.CHECKOUT);
+        new DirectoryWrites(exchange)
+                .revise(
+                        setting.name(),
+                        _ -> count == 0 ? setting.removal() : setting.to(count),
+                        () -> exchange.json(200, json -> {
+                            if (count > 0) {
+                                json.writeNumberProperty("count", count);
+                            }
+                        }));
     }
 }

@@ -1,6 +1,7 @@
 package pay.tessaly.api.operations;
 
 import java.util.Set;
+import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
@@ -27,7 +28,7 @@ record TimeRoute(ClusterClock clock) {
                     "now must be within %d s of this machine's clock, which says %s. If that is wrong, repair its time service"
                             .formatted(TimeWitnesses.TOLERANCE_MS / 1000, Json.time(clock.systemMs())));
         }
-        exchange.configure(TimeWitnesses.SETTING, Long.toString(nowMs), () -> {
+        new DirectoryWrites(exchange).configure(TimeWitnesses.SETTING, nowMs, () -> {
             clock.witnesses().hearOperator(nowMs);
             exchange.json(200, json -> json.writeStringProperty("now", Json.time(nowMs)));
         });

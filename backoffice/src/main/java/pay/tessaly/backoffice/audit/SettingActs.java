@@ -8,6 +8,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.SettingFamily;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.part.AuditLog;
@@ -20,6 +21,11 @@ import pay.tessaly.money.saga.Act;
  */
 public final class SettingActs {
     private static final String PREFIX = "act/";
+    private static final SettingFamily<Dated> WAITING = new SettingFamily<>(
+            PREFIX,
+            (key, text) ->
+                    Dated.read(PREFIX + key, new Decoder(Base64.getDecoder().decode(text))),
+            SettingActs::valueOf);
     private static final int MAX_FILED = 200;
 
     private SettingActs() {}
@@ -48,9 +54,7 @@ public final class SettingActs {
 
     /** Oldest first. Their ids are their settings' names. */
     public static List<Dated> waitingIn(Placement placement) {
-        return placement.settingsUnder(PREFIX).entrySet().stream()
-                .map(each -> Dated.read(
-                        each.getKey(), new Decoder(Base64.getDecoder().decode(each.getValue()))))
+        return WAITING.allIn(placement).values().stream()
                 .sorted(Comparator.comparingLong(Dated::atMs))
                 .toList();
     }

@@ -97,8 +97,7 @@ public record Event(int kind, String key, byte[] value) implements Encodable {
             return new View(view.type, oldKey, view.atMs, view.data);
         }
         boolean wasAddedLater = place >= GatewaySettings.count(clusterSettings);
-        boolean mayBeKnown =
-                clusterSettings.containsKey(Placement.NAME_SETTING) && !wasAddedLater && !oldKey.equals(key);
+        boolean mayBeKnown = Placement.INHERITED_NAME.isSetIn(clusterSettings) && !wasAddedLater && !oldKey.equals(key);
         return mayBeKnown ? new View(view.type, key, view.atMs, view.data, oldKey) : view;
     }
 

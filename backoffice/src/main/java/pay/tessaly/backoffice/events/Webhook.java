@@ -7,6 +7,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.SettingFamily;
 
 /**
  * An address that is sent events. It is kept among the cluster's settings.
@@ -16,6 +17,8 @@ import pay.tessaly.cluster.placement.Placement;
 public record Webhook(
         String id, URI url, List<String> types, String sealedSecret, long createdAtMs, List<Long> starts) {
     public static final String PREFIX = "webhook:";
+    public static final SettingFamily<Webhook> BY_ID =
+            new SettingFamily<>(PREFIX, Webhook::parse, Webhook::settingValue);
     private static final int VERSION = 1;
 
     /** What release 0.2 stored for a webhook that was given no types, and so wants those that came later too. */
@@ -31,14 +34,8 @@ public record Webhook(
             "break.opened",
             "break.resolved");
 
-    public static String settingName(String id) {
-        return PREFIX + id;
-    }
-
     public static List<Webhook> allIn(Placement placement) {
-        return placement.settings().subMap(PREFIX, PREFIX + Character.MAX_VALUE).entrySet().stream()
-                .map(setting -> parse(setting.getKey().substring(PREFIX.length()), setting.getValue()))
-                .toList();
+        return List.copyOf(BY_ID.allIn(placement).values());
     }
 
     /** Tells it from an earlier one that had its id. */
@@ -46,7 +43,7 @@ public record Webhook(
         return id + '@' + createdAtMs;
     }
 
-    public String settingValue() {
+    String settingValue() {
         Encoder out = new Encoder().number(VERSION).text(url.toString()).list(types, (type, to) -> to.text(type));
         out.text(sealedSecret).number(createdAtMs).list(starts, (start, to) -> to.number(start));
         // Release 0.2 neither writes nor reads this.

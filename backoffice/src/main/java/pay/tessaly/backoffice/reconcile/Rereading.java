@@ -118,8 +118,8 @@ final class Rereading {
     private void save(OldOperations reached) {
         if (loop.nowMs() >= saveDueMs) {
             saveDueMs = loop.nowMs() + (reached.areRead() ? AFTER_FAILURE_MS : SAVE_EVERY_MS);
-            var note = new DirectoryCommand.Configure(
-                    loop.random().nextLong(), OldOperations.setting(place), reached.value());
+            var note = DirectoryCommand.Configure.of(
+                    loop.random().nextLong(), OldOperations.BY_GATEWAY.at(place), reached);
             reactor.router().write(Shard.DIRECTORY_ID, note, _ -> {});
         }
     }

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
-import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.journal.Funding;
 import pay.tessaly.money.reconcile.Booked;
@@ -25,7 +24,7 @@ class EventTest {
 
     @Test
     void aRestoredClusterWithSeveralGatewaysGivesThatAsThePreviousId() {
-        JsonNode restored = shown("c", Map.of("gateways", "one,two", Placement.NAME_SETTING, "shop"));
+        JsonNode restored = shown("c", Map.of("gateways", "one,two", "cluster-name", "shop"));
 
         assertThat(restored.path("previous_id"))
                 .isEqualTo(shown("c", Map.of("gateways", "one")).path("id"));
@@ -36,7 +35,7 @@ class EventTest {
 
     @Test
     void butNotForAnAddedGatewayWhichNoOldReleaseHad() {
-        Event.View view = view("c", GatewayNumber.of(2), Map.of("gateways", "one", Placement.NAME_SETTING, "shop"));
+        Event.View view = view("c", GatewayNumber.of(2), Map.of("gateways", "one", "cluster-name", "shop"));
 
         assertThat(new JsonMapper().readTree(Json.object(view::write)).has("previous_id"))
                 .isFalse();

@@ -97,7 +97,7 @@ final class NodeFolders {
             for (Member member : members) {
                 refounding.prepare(member.name(), shards, Backup.create(draft.resolve(member.name())));
             }
-            if (StandbySetting.DRILL.equals(settings.get(StandbySetting.NAME))) {
+            if (StandbySetting.isDrill(settings)) {
                 Files.write(
                         draft.resolve(DRILL), members.stream().map(Member::name).toList());
             }

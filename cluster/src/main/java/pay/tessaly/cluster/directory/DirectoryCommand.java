@@ -10,6 +10,7 @@ import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Change;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Setting;
 
 /** Everything that can change the directory. */
 public sealed interface DirectoryCommand extends Encodable {
@@ -21,7 +22,11 @@ public sealed interface DirectoryCommand extends Encodable {
      *
      * @param id random, so that a copy that arrives late can't undo a later change
      */
-    record Configure(long id, String name, String value) implements DirectoryCommand {}
+    record Configure(long id, String name, String value) implements DirectoryCommand {
+        public static <T> Configure of(long id, Setting<T> setting, T value) {
+            return new Configure(id, setting.name(), setting.textOf(value));
+        }
+    }
 
     /**
      * Like {@link Configure}, for settings that were worked out from others. It takes effect only while those are as

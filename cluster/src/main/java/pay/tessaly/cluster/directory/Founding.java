@@ -77,7 +77,7 @@ public record Founding(int nodes, Replicas replicas, List<Kind> kinds, boolean a
         for (Kind kind : kinds) {
             int suited = Layout.suitedCount(hosts(members, kind.name));
             if (kind.shards > 0) {
-                settings.put(Splits.countSetting(kind.name), Integer.toString(kind.shards));
+                settings.putAll(Splits.countSetting(kind.name).to((long) kind.shards));
             }
             layout.add(kind.name, kind.shards > 0 ? kind.shards : Math.min(suited, kind.maxChosen), needed);
         }

@@ -41,10 +41,10 @@ public final class Refounding {
             throw new IllegalArgumentException(obstacle);
         }
         Map<String, String> settings = new TreeMap<>(old.settings());
-        settings.remove(StandbySetting.NAME);
+        settings.putAll(StandbySetting.SETTING.removal());
         settings.putAll(addedSettings);
         settings.values().removeIf(String::isEmpty);
-        settings.put(Placement.NAME_SETTING, old.clusterName());
+        settings.putAll(Placement.INHERITED_NAME.to(old.clusterName()));
         old.splits().all().stream()
                 .filter(split -> split.stage() == Split.Stage.NEW)
                 .forEach(split -> settings.remove(split.setting()));

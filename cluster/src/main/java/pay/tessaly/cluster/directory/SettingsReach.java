@@ -12,6 +12,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Setting;
 import pay.tessaly.cluster.placement.SettingsLease;
 import pay.tessaly.cluster.statemachine.Reactor;
 
@@ -22,7 +23,9 @@ import pay.tessaly.cluster.statemachine.Reactor;
  */
 public final class SettingsReach {
     /** The members that were silent, and enough for each other, when the members last changed. They have old samples. */
-    private static final String ADRIFT = "members-adrift";
+    private static final Setting<Set<String>> ADRIFT = Setting.<Set<String>>of(
+                    "members-adrift", text -> new TreeSet<>(List.of(text.split(" "))), names -> String.join(" ", names))
+            .withDefault(Set.of());
 
     /** With the lease's end after it, the whole wait must fit into one attempt of a client. */
     private static final int MAX_PINGS = 4;
@@ -83,13 +86,11 @@ public final class SettingsReach {
         if (adrift.equals(adrift(now))) {
             return next;
         }
-        return next.with(
-                next.shards(), next.configured(ADRIFT, String.join(" ", adrift)).settings());
+        return next.with(next.shards(), next.configured(ADRIFT.to(adrift)).settings());
     }
 
     private static Set<String> adrift(Placement placement) {
-        String names = placement.settings().get(ADRIFT);
-        return new TreeSet<>(names == null ? List.of() : List.of(names.split(" ")));
+        return new TreeSet<>(ADRIFT.in(placement));
     }
 
     private static Set<String> names(Placement placement) {

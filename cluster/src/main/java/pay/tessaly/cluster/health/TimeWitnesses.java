@@ -2,6 +2,7 @@ package pay.tessaly.cluster.health;
 
 import java.util.OptionalLong;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.placement.Setting;
 
 /**
  * What a node knows of the time of day besides its members' clocks. Those may all be wrong in the same way, and nothing
@@ -10,7 +11,7 @@ import pay.tessaly.cluster.host.Loop;
  */
 public final class TimeWitnesses {
     /** The cluster's setting that holds the last time which an operator confirmed, in milliseconds since 1970. Nodes of 0.5 go by it. */
-    public static final String SETTING = "confirmed-time";
+    public static final Setting<Long> SETTING = Setting.number("confirmed-time");
 
     /** A larger step of the members' clocks needs a witness. */
     public static final long LARGE_STEP_MS = 300_000;

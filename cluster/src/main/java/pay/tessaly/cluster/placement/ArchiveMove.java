@@ -2,8 +2,8 @@ package pay.tessaly.cluster.placement;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
@@ -15,22 +15,23 @@ import pay.tessaly.cluster.objects.StoreAddress;
  */
 public final class ArchiveMove {
     /** The setting with which the newest archive's uploads begin. */
-    private static final String START = ArchiveSetting.NAME + "-start";
+    private static final Setting<ArchiveSetting> START = ArchiveSetting.named(ArchiveSetting.PREFIX + "-start");
 
-    /** The stores that have yet to record that another archive has taken their place, one a line. */
-    private static final String LEFT = ArchiveSetting.NAME + "-left";
+    /** The stores that have yet to record that another archive has taken their place. */
+    private static final Setting<List<Tiering.Store>> LEFT = Tiering.Store.list(ArchiveSetting.PREFIX + "-left");
 
     /** A setting of the last epoch that began on history which the archive had. Any other copies all, also one that release 0.5 began. */
-    private static final String CONTINUED = ArchiveSetting.NAME + "-continued";
+    private static final Setting<ArchiveSetting> CONTINUED = ArchiveSetting.named(ArchiveSetting.PREFIX + "-continued");
 
     /** Set from the moment that payments stop waiting for a store, until a restore from it would know. Since V0_6. */
-    private static final String UNSEEN = ArchiveSetting.NAME + "-switch-unseen";
+    private static final Setting<ArchiveSetting> UNSEEN =
+            ArchiveSetting.named(ArchiveSetting.PREFIX + "-switch-unseen");
 
     /** The change once a store or a settlement feed shows that switch. */
-    public static final Map<String, String> SEEN = Map.of(UNSEEN, "");
+    public static final Map<String, String> SEEN = UNSEEN.removal();
 
     /** The id of a cluster that was founded with an archive, until that protects it or is given up. Since V0_6. */
-    private static final String AWAITED = ArchiveSetting.NAME + "-awaited";
+    private static final Setting<Long> AWAITED = Setting.number(ArchiveSetting.PREFIX + "-awaited");
 
     private static final int MAX_LEFT = 16;
 
@@ -38,21 +39,16 @@ public final class ArchiveMove {
 
     /** The setting for a new cluster that is to take no work before it has an archive. */
     public static Map<String, String> awaitedBy(long clusterId) {
-        return Map.of(AWAITED, Long.toString(clusterId));
+        return AWAITED.to(clusterId);
     }
 
     public static boolean isAwaited(Placement placement) {
-        String awaited = placement.settings().get(AWAITED);
-        return awaited != null && awaited.equals(Long.toString(placement.clusterId()));
+        return AWAITED.findIn(placement).equals(Optional.of(placement.clusterId()));
     }
 
     /** These changes, and the end of any such wait. */
     public static Map<String, String> endingWait(Map<String, String> changes, Placement placement) {
-        Map<String, String> all = new TreeMap<>(changes);
-        if (isAwaited(placement)) {
-            all.put(AWAITED, "");
-        }
-        return all;
+        return isAwaited(placement) ? Setting.together(changes, AWAITED.removal()) : changes;
     }
 
     /** An archive that payments wait for is left by way of {@link ArchiveSetting.Stage#OPENING}, so that it stays whole. */
@@ -61,7 +57,7 @@ public final class ArchiveMove {
         boolean opensFirst = !unseenIfWaiting(placement).isEmpty();
         Map<String, String> changes = new TreeMap<>(
                 Tiering.replacing(placement, opensFirst ? start.at(ArchiveSetting.Stage.OPENING) : start));
-        changes.put(START, start.value());
+        changes.putAll(START.to(start));
         changes.putAll(unseenIfWaiting(placement));
         changes.putAll(leaving(
                 Stream.concat(Stream.ofNullable(old).map(ArchiveSetting::url), leftStores(placement).stream()),
@@ -72,21 +68,19 @@ public final class ArchiveMove {
 
     /** The first step towards the other kind of archive. */
     public static Map<String, String> switching(ArchiveSetting from, Placement placement) {
-        Map<String, String> changes = new TreeMap<>(unseenIfWaiting(placement));
-        changes.put(ArchiveSetting.NAME, from.switched().value());
-        return changes;
+        return Setting.together(unseenIfWaiting(placement), ArchiveSetting.SETTING.to(from.switched()));
     }
 
     private static Map<String, String> unseenIfWaiting(Placement placement) {
         ArchiveSetting old = ArchiveSetting.of(placement);
         return old != null && old.stage().waits() && placement.featureLevel().atLeast(FeatureLevel.V0_6)
-                ? Map.of(UNSEEN, old.value())
+                ? UNSEEN.to(old)
                 : Map.of();
     }
 
     /** Whether a restore could lose what happens now, and still pass for complete. Nothing is confirmed meanwhile. */
     public static boolean isSwitchUnseen(Placement placement) {
-        return ArchiveSetting.under(UNSEEN, placement) != null;
+        return ArchiveSetting.ownIn(UNSEEN, placement) != null;
     }
 
     /** Whether refunds and payouts wait. One that is pending has no row in a feed, so a restore could pay it again. */
@@ -97,11 +91,12 @@ public final class ArchiveMove {
 
     /** The change for an epoch whose store has the history already. */
     public static Map<String, String> continuing(ArchiveSetting setting) {
-        return Map.of(ArchiveSetting.NAME, setting.value(), CONTINUED, setting.value());
+        return Setting.together(ArchiveSetting.SETTING.to(setting), CONTINUED.to(setting));
     }
 
-    private static @Nullable ArchiveSetting inEpochOf(ArchiveSetting now, String name, Placement placement) {
-        ArchiveSetting noted = ArchiveSetting.under(name, placement);
+    private static @Nullable ArchiveSetting inEpochOf(
+            ArchiveSetting now, Setting<ArchiveSetting> setting, Placement placement) {
+        ArchiveSetting noted = ArchiveSetting.ownIn(setting, placement);
         return noted != null && noted.epoch() == now.epoch() ? noted : null;
     }
 
@@ -122,7 +117,7 @@ public final class ArchiveMove {
 
     /** Their addresses, the latest first. */
     public static List<String> leftStores(Placement placement) {
-        return Tiering.Store.allUnder(LEFT, placement)
+        return LEFT.in(placement).stream()
                 .filter(store -> store.clusterId() == placement.clusterId())
                 .map(Tiering.Store::url)
                 .toList();
@@ -134,12 +129,10 @@ public final class ArchiveMove {
     }
 
     private static Map<String, String> leaving(Stream<String> urls, String except, Placement placement) {
-        return Map.of(
-                LEFT,
-                urls.filter(url -> !StoreAddress.isSame(url, except))
-                        .distinct()
-                        .limit(MAX_LEFT)
-                        .map(url -> new Tiering.Store(placement.clusterId(), url).value())
-                        .collect(Collectors.joining("\n")));
+        return LEFT.to(urls.filter(url -> !StoreAddress.isSame(url, except))
+                .distinct()
+                .limit(MAX_LEFT)
+                .map(url -> new Tiering.Store(placement.clusterId(), url))
+                .toList());
     }
 }

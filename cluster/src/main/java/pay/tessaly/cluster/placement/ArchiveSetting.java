@@ -11,7 +11,10 @@ import pay.tessaly.base.MalformedException;
  * @param segmentBytes how much history one object holds. Every leader must cut it at the same places
  */
 public record ArchiveSetting(long clusterId, int epoch, Stage stage, int segmentBytes, String url) {
-    public static final String NAME = "archive";
+    /** The names of all settings that concern the archive start so, and they are revised as a whole. */
+    public static final String PREFIX = "archive";
+
+    public static final Setting<ArchiveSetting> SETTING = named(PREFIX);
     public static final int SEGMENT_BYTES = 4 << 20;
 
     public enum Stage {
@@ -72,12 +75,16 @@ public record ArchiveSetting(long clusterId, int epoch, Stage stage, int segment
 
     /** Like {@link #of}, even if it is off. */
     public static @Nullable ArchiveSetting latest(Placement placement) {
-        return under(NAME, placement);
+        return ownIn(SETTING, placement);
     }
 
-    static @Nullable ArchiveSetting under(String name, Placement placement) {
-        String value = placement.settings().get(name);
-        ArchiveSetting setting = value == null ? null : parse(value);
+    static Setting<ArchiveSetting> named(String name) {
+        return Setting.of(name, ArchiveSetting::parse, ArchiveSetting::value);
+    }
+
+    /** Null also if it is that of the cluster which this one was restored from. */
+    static @Nullable ArchiveSetting ownIn(Setting<ArchiveSetting> source, Placement placement) {
+        ArchiveSetting setting = source.findIn(placement).orElse(null);
         return setting != null && setting.clusterId == placement.clusterId() ? setting : null;
     }
 
@@ -109,7 +116,7 @@ public record ArchiveSetting(long clusterId, int epoch, Stage stage, int segment
                 : at(Stage.CATCHING_UP);
     }
 
-    /** As {@link Placement#settings} hold it, under {@link #NAME}. */
+    /** The text of its {@link #SETTING}. */
     public String value() {
         return clusterId + " " + epoch + " " + stage + " " + segmentBytes + " " + url;
     }

@@ -1,6 +1,5 @@
 package pay.tessaly.cluster.placement;
 
-import java.util.HashMap;
 import java.util.Map;
 import pay.tessaly.base.FeatureLevel;
 
@@ -14,9 +13,9 @@ import pay.tessaly.base.FeatureLevel;
  * @param active what nodes may send, log and store
  */
 public record ClusterLevel(FeatureLevel required, FeatureLevel active) {
-    private static final String REQUIRED = "feature-level-required";
-    private static final String ACTIVE = "feature-level";
-    private static final String FOUNDED = "feature-level-founded";
+    private static final Setting<FeatureLevel> REQUIRED = level("feature-level-required");
+    private static final Setting<FeatureLevel> ACTIVE = level("feature-level");
+    private static final Setting<FeatureLevel> FOUNDED = level("feature-level-founded");
 
     /** The level of a cluster that is founded by this build. */
     public static ClusterLevel at(FeatureLevel level) {
@@ -24,33 +23,28 @@ public record ClusterLevel(FeatureLevel required, FeatureLevel active) {
     }
 
     static ClusterLevel in(Map<String, String> settings) {
-        return new ClusterLevel(level(settings, REQUIRED), level(settings, ACTIVE));
+        return new ClusterLevel(REQUIRED.in(settings), ACTIVE.in(settings));
     }
 
     /** The level at which the cluster's history began, through every restore. Releases before 0.7 didn't record it, and give the first. */
-    public static FeatureLevel foundedAt(Map<String, String> settings) {
-        return level(settings, FOUNDED);
+    public static FeatureLevel foundedAt(Placement placement) {
+        return FOUNDED.in(placement);
     }
 
     /** These settings, for a cluster that {@code init} founds at this level. */
     public static Map<String, String> founding(FeatureLevel level, Map<String, String> settings) {
-        Map<String, String> all = new HashMap<>(settings);
-        if (level.atLeast(FeatureLevel.V0_7)) {
-            all.put(FOUNDED, Integer.toString(level.number()));
-        }
-        return all;
+        return level.atLeast(FeatureLevel.V0_7) ? Setting.together(settings, FOUNDED.to(level)) : settings;
     }
 
-    private static FeatureLevel level(Map<String, String> settings, String name) {
-        return FeatureLevel.of(Long.parseLong(settings.getOrDefault(name, "1")));
+    private static Setting<FeatureLevel> level(String name) {
+        return Setting.of(
+                        name, text -> FeatureLevel.of(Long.parseLong(text)), level -> Integer.toString(level.number()))
+                .withDefault(FeatureLevel.of(1));
     }
 
     /** These settings, at this level. */
     public Map<String, String> addTo(Map<String, String> settings) {
-        Map<String, String> all = new HashMap<>(settings);
-        all.put(REQUIRED, Integer.toString(required.number()));
-        all.put(ACTIVE, Integer.toString(active.number()));
-        return all;
+        return Setting.together(settings, REQUIRED.to(required), ACTIVE.to(active));
     }
 
     /** The next step, given the lowest levels that any member supports and requires. */

@@ -8,16 +8,15 @@ import java.util.List;
  * @param inOrder the most wanted first. Empty if leaders are spread over all zones
  */
 public record LeaderZones(List<String> inOrder) {
-    public static final String SETTING = "leader-zone";
     public static final LeaderZones NONE = new LeaderZones(List.of());
+    public static final Setting<LeaderZones> SETTING = Setting.of(
+                    "leader-zone",
+                    text -> new LeaderZones(text.lines().toList()),
+                    zones -> String.join("\n", zones.inOrder))
+            .withDefault(NONE);
 
     public static LeaderZones of(Placement placement) {
-        return new LeaderZones(
-                placement.settings().getOrDefault(SETTING, "").lines().toList());
-    }
-
-    public String toSetting() {
-        return String.join("\n", inOrder);
+        return SETTING.in(placement);
     }
 
     /** Higher for a zone that is wanted more, and 0 for one that isn't listed. */

@@ -1,6 +1,7 @@
 package pay.tessaly.cluster.placement;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import java.util.Collection;
 import java.util.Collections;
@@ -25,7 +26,7 @@ import pay.tessaly.base.MalformedException;
 /** The cluster's members and shards at one version. Immutable. */
 public final class Placement implements Encodable {
     /** Set in a restored cluster, which has a new id and its old name. */
-    public static final String NAME_SETTING = "cluster-name";
+    public static final Setting<String> INHERITED_NAME = Setting.text("cluster-name");
 
     private final long clusterId;
     private final String clusterName;
@@ -52,7 +53,7 @@ public final class Placement implements Encodable {
             Map<String, String> settings) {
         this.settings = Collections.unmodifiableNavigableMap(new TreeMap<>(settings));
         this.clusterId = clusterId;
-        clusterName = settings.getOrDefault(NAME_SETTING, Long.toString(clusterId, Character.MAX_RADIX));
+        clusterName = INHERITED_NAME.findIn(settings).orElse(Long.toString(clusterId, Character.MAX_RADIX));
         level = ClusterLevel.in(settings);
         this.version = version;
         this.founded = founded;
@@ -81,11 +82,16 @@ public final class Placement implements Encodable {
         return new Placement(clusterId, version + 1, founded, members.values(), shards, changed);
     }
 
-    /** What this reader makes of it, worked out once. Any thread may ask. */
+    /** What this reader makes of it, which is kept. Any thread may ask, and a reader may use another. */
     @SuppressWarnings("unchecked")
     public <T> T derive(Function<Placement, T> reader) {
         Object known = derived.get(reader);
-        return (T) (known != null ? known : derived.computeIfAbsent(reader, _ -> reader.apply(this)));
+        if (known != null) {
+            return (T) known;
+        }
+        // Inside computeIfAbsent, a reader that uses another would throw whenever the two share a bucket.
+        T made = reader.apply(this);
+        return (T) requireNonNullElse(derived.putIfAbsent(reader, made), made);
     }
 
     /** The settings whose names start so. A restore by release 0.5 left empty ones at some nodes, which count as none. */
@@ -119,7 +125,7 @@ public final class Placement implements Encodable {
         return level.active();
     }
 
-    /** A few small values that every node needs, such as keys. They reach all nodes within about a second. */
+    /** A few small values that every node needs, such as keys. They reach all nodes within about a second. Read one through its {@link Setting}. */
     public NavigableMap<String, String> settings() {
         return settings;
     }

@@ -19,7 +19,7 @@ import pay.tessaly.base.MalformedException;
  * leave {@link Split.Stage#NEW} in that order, so a list of the working shards only ever grows at its end.
  */
 public final class Splits {
-    private static final String COUNT_PREFIX = "shard-count/";
+    private static final SettingFamily<Long> COUNTS = SettingFamily.ofNumbers("shard-count/");
     private static final Split[] NONE = {};
 
     private final Map<Integer, Split> byChild = new TreeMap<>();
@@ -69,13 +69,14 @@ public final class Splits {
     }
 
     /** The setting in which an operator fixes how many shards a kind is split into. Without it, that suits the nodes. */
-    public static String countSetting(String kind) {
-        return COUNT_PREFIX + kind;
+    public static Setting<Long> countSetting(String kind) {
+        return COUNTS.at(kind);
     }
 
     public static OptionalInt fixedCount(Placement placement, String kind) {
-        String count = placement.settings().get(countSetting(kind));
-        return count == null ? OptionalInt.empty() : OptionalInt.of(Integer.parseInt(count));
+        return countSetting(kind).findIn(placement).stream()
+                .mapToInt(Math::toIntExact)
+                .findAny();
     }
 
     /** In the order of the children's ids. */

@@ -6,23 +6,22 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.objects.StoreAddress;
 
 /** The settings by which old history leaves the local disks, and is found again. Since V0_5. Their names start with the archive's, so that they are revised with it. */
 public final class Tiering {
     /** How many bytes each node's data may take. Once set it is never removed, since some replica may have evicted. Since V0_7. */
-    public static final String BUDGET = ArchiveSetting.NAME + "-disk-budget";
+    public static final Setting<Long> BUDGET = Setting.number(ArchiveSetting.PREFIX + "-disk-budget");
 
     /** What earlier releases had in its place: how many bytes at the end of each checkout shard's history stayed whole. */
-    public static final String KEEP_LOCAL = ArchiveSetting.NAME + "-keep-local";
+    public static final Setting<Long> KEEP_LOCAL = Setting.number(ArchiveSetting.PREFIX + "-keep-local");
 
-    /** The stores that may have evicted history which the present archive lacks, one a line. */
-    public static final String EARLIER_STORES = ArchiveSetting.NAME + "-earlier-stores";
+    /** The stores that may have evicted history which the present archive lacks. */
+    public static final Setting<List<Store>> EARLIER_STORES = Store.list(ArchiveSetting.PREFIX + "-earlier-stores");
 
     /** The address of the store that has the second copy of evicted history, unless that is the archive's. Since V0_6. */
-    public static final String SPARE_STORE = ArchiveSetting.NAME + "-spare-store";
+    public static final Setting<String> SPARE_STORE = Setting.text(ArchiveSetting.PREFIX + "-spare-store");
 
     public static final long KEEP_ALL = Long.MAX_VALUE;
 
@@ -30,16 +29,21 @@ public final class Tiering {
 
     /** One cluster's archive in one store. */
     public record Store(long clusterId, String url) {
-        static Stream<Store> allUnder(String setting, Placement placement) {
-            return placement
-                    .settings()
-                    .getOrDefault(setting, "")
-                    .lines()
-                    .map(line -> line.split(" ", 2))
-                    .map(words -> new Store(Long.parseLong(words[0]), words[1]));
+        /** A setting that holds one store a line. */
+        static Setting<List<Store>> list(String name) {
+            return Setting.<List<Store>>of(
+                            name,
+                            text -> text.lines().map(Store::parse).toList(),
+                            stores -> stores.stream().map(Store::line).collect(Collectors.joining("\n")))
+                    .withDefault(List.of());
         }
 
-        public String value() {
+        private static Store parse(String line) {
+            String[] words = line.split(" ", 2);
+            return new Store(Long.parseLong(words[0]), words[1]);
+        }
+
+        private String line() {
             return clusterId + " " + url;
         }
     }
@@ -48,11 +52,7 @@ public final class Tiering {
 
     /** Whether a replica may lack old records. */
     public static boolean isUsed(Placement placement) {
-        return has(placement, BUDGET) || has(placement, KEEP_LOCAL);
-    }
-
-    private static boolean has(Placement placement, String setting) {
-        return !placement.settings().getOrDefault(setting, "").isEmpty();
+        return BUDGET.isSetIn(placement) || KEEP_LOCAL.isSetIn(placement);
     }
 
     /** Like {@link #isUsed}, for settings that may be out of date. */
@@ -62,18 +62,18 @@ public final class Tiering {
 
     /** For each node. Under an earlier release's setting, it is what that allowed for each of a node's replicas. */
     public static long budgetBytes(Placement placement) {
-        if (has(placement, BUDGET) || !has(placement, KEEP_LOCAL)) {
-            return has(placement, BUDGET) ? Long.parseLong(placement.settings().getOrDefault(BUDGET, "")) : KEEP_ALL;
+        if (BUDGET.isSetIn(placement) || !KEEP_LOCAL.isSetIn(placement)) {
+            return BUDGET.findIn(placement).orElse(KEEP_ALL);
         }
         long replicas = placement.shards().stream().mapToLong(Shard::replicas).sum();
         long perNode = Math.ceilDiv(replicas, placement.members().size());
-        long perReplica = Long.parseLong(placement.settings().getOrDefault(KEEP_LOCAL, ""));
+        long perReplica = KEEP_LOCAL.in(placement);
         return perReplica > KEEP_ALL / perNode ? KEEP_ALL : perReplica * perNode;
     }
 
     /** Whether the second copies would outlive the loss of the archive's store. Before 0.7 a cluster could evict without that. */
     public static boolean hasSecondStore(Placement placement) {
-        String spare = placement.settings().get(SPARE_STORE);
+        String spare = SPARE_STORE.findIn(placement).orElse(null);
         ArchiveSetting archive = ArchiveSetting.latest(placement);
         return spare != null && archive != null && !StoreAddress.overlap(spare, archive.url());
     }
@@ -95,7 +95,7 @@ public final class Tiering {
             stores.add(new Store(archive.clusterId(), archive.url()));
         }
         if (archive == null || !archive.stage().protects()) {
-            Store.allUnder(EARLIER_STORES, placement).forEach(stores::add);
+            stores.addAll(EARLIER_STORES.in(placement));
         }
         return List.copyOf(stores);
     }
@@ -105,18 +105,12 @@ public final class Tiering {
         ArchiveSetting archive = ArchiveSetting.latest(placement);
         return archive == null
                 ? null
-                : new Store(archive.clusterId(), placement.settings().getOrDefault(SPARE_STORE, archive.url()));
+                : new Store(archive.clusterId(), SPARE_STORE.findIn(placement).orElse(archive.url()));
     }
 
     /** The changes that put another archive in the place of the present one. */
     public static Map<String, String> replacing(Placement placement, ArchiveSetting next) {
-        if (!isUsed(placement)) {
-            return Map.of(ArchiveSetting.NAME, next.value());
-        }
-        return Map.of(
-                ArchiveSetting.NAME,
-                next.value(),
-                EARLIER_STORES,
-                stores(placement).stream().map(Store::value).collect(Collectors.joining("\n")));
+        Map<String, String> change = ArchiveSetting.SETTING.to(next);
+        return isUsed(placement) ? Setting.together(change, EARLIER_STORES.to(stores(placement))) : change;
     }
 }

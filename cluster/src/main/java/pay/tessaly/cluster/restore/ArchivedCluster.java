@@ -63,7 +63,7 @@ public final class ArchivedCluster {
 
     /** The same, with any other store that has its second copies. That is asked only for what the archive lacks. */
     public ArchivedCluster withSecondStore(Function<String, ObjectStore> stores) {
-        String url = placement().placement().settings().get(Tiering.SPARE_STORE);
+        String url = Tiering.SPARE_STORE.findIn(placement().placement()).orElse(null);
         return url == null
                 ? this
                 : new ArchivedCluster(store, new BlockingStore(stores.apply(url), store.foreground()), names, epoch);

@@ -200,7 +200,7 @@ class PlannerTest {
     @Test
     void leadersKeepToTheirZoneWhileItCanLead() {
         Model model = new Model(nodes(0, 6, 3), 12, 12);
-        model.placement = model.placement.configured(LeaderZones.SETTING, "z1");
+        model.placement = model.placement.configured(LeaderZones.SETTING.name(), "z1");
         model.settle();
         assertThat(model.leaders("a")).containsOnlyKeys("n1", "n4").containsEntry("n1", 6L);
         assertThat(model.leaders("b")).containsOnlyKeys("n1", "n4");
@@ -213,7 +213,7 @@ class PlannerTest {
         model.settle();
         assertThat(model.leaders("a")).containsOnlyKeys("n1", "n4");
 
-        model.placement = model.placement.configured(LeaderZones.SETTING, "");
+        model.placement = model.placement.configured(LeaderZones.SETTING.name(), "");
         model.settle();
         assertThat(model.leaders("a").values()).hasSize(6).containsOnly(2L);
         assertThat(model.switches).isZero();
@@ -222,7 +222,7 @@ class PlannerTest {
     @Test
     void everyShardGetsAReplicaInTheLeadersZone() {
         Model model = new Model(nodes(0, 10, 5), 12, 12);
-        model.placement = model.placement.configured(LeaderZones.SETTING, "z1");
+        model.placement = model.placement.configured(LeaderZones.SETTING.name(), "z1");
         model.settle();
 
         assertThat(model.leaders("a")).containsOnlyKeys("n1", "n6");
@@ -233,7 +233,7 @@ class PlannerTest {
     @Test
     void aNodeInTheLeadersZoneCanBeDrainedAndItsZoneLost() {
         Model model = new Model(nodes(0, 6, 3), 12, 12);
-        model.placement = model.placement.configured(LeaderZones.SETTING, "z1");
+        model.placement = model.placement.configured(LeaderZones.SETTING.name(), "z1");
         model.put(Model.node(1, "z1", 4, "a", "b").with(Member.State.DRAINING));
         model.settle();
         assertThat(model.leaders("a")).containsOnlyKeys("n4");
@@ -246,8 +246,7 @@ class PlannerTest {
     @Test
     void everyShardGetsAReplicaInTheSecondChoiceAndIsLedFromThereWhileTheFirstIsSilent() {
         Model model = new Model(nodes(0, 10, 5), 12, 12);
-        model.placement =
-                model.placement.configured(LeaderZones.SETTING, new LeaderZones(List.of("z3", "z1")).toSetting());
+        model.placement = model.placement.configured(LeaderZones.SETTING.to(new LeaderZones(List.of("z3", "z1"))));
         model.settle();
         assertThat(model.leaders("a")).containsOnlyKeys("n3", "n8");
 
@@ -263,7 +262,7 @@ class PlannerTest {
     @Test
     void aZoneThatIsWaitedForKeepsItsReplicasButForThoseOfARemovedNode() {
         Model model = new Model(nodes(0, 9, 3), new Founding.Replicas(5, 5), 12, 12);
-        model.placement = model.placement.configured(LeaderZones.SETTING, "z0");
+        model.placement = model.placement.configured(LeaderZones.SETTING.name(), "z0");
         model.settle();
         List.of("n0", "n3", "n6").forEach(node -> model.presence.put(node, Health.Presence.DEAD));
         model.awaitedZones.add("z0");

@@ -46,7 +46,7 @@ class SplitPlannerTest {
     }
 
     private void leaveCountToNodes() {
-        model.placement = model.placement.configured(Splits.countSetting("a"), "");
+        model.placement = model.placement.configured(Splits.countSetting("a").removal());
     }
 
     @ParameterizedTest

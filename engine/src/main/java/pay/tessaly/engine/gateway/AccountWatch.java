@@ -201,11 +201,7 @@ final class AccountWatch {
     private void share(StatedProfile own, Placement placement) {
         if (terms == null) {
             terms = new SharedTerm<>(
-                    GatewayAccounts.termsSetting(entry.place()),
-                    own,
-                    text -> StatedProfile.stored(own.account(), text),
-                    StatedProfile::terms,
-                    StatedProfile::and);
+                    GatewayAccounts.termsSetting(entry.place(), own.account()), own, StatedProfile::and);
         }
         terms.offer(reactor, self, placement);
     }

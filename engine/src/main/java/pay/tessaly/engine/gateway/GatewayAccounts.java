@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Setting;
 
 /**
  * The account that each gateway is bound to, and what it has promised, as the cluster's settings have them. A key that is replayed at
@@ -26,11 +27,10 @@ public final class GatewayAccounts {
         gateways = GatewayRoster.in(settings).all();
 
         for (GatewayEntry entry : gateways) {
-            String account = settings.get(PREFIX + entry.place());
-            String terms = settings.get(termsSetting(entry.place()));
-            if (account != null && terms != null) {
-                bound.put(entry.place(), StatedProfile.stored(account, terms));
-            }
+            accountSetting(entry.place())
+                    .findIn(settings)
+                    .flatMap(account -> termsSetting(entry.place(), account).findIn(settings))
+                    .ifPresent(stated -> bound.put(entry.place(), stated));
         }
     }
 
@@ -44,12 +44,19 @@ public final class GatewayAccounts {
 
     /** The settings that bind a gateway. */
     public static Map<String, String> binding(int place, StatedProfile stated) {
-        return Map.of(PREFIX + place, stated.account(), termsSetting(place), stated.terms());
+        return Setting.together(
+                accountSetting(place).to(stated.account()),
+                termsSetting(place, stated.account()).to(stated));
     }
 
-    /** No gateway's is a prefix of another's. */
-    static String termsSetting(int place) {
-        return "gateway-" + place + "-terms";
+    private static Setting<String> accountSetting(int place) {
+        return Setting.text(PREFIX + place);
+    }
+
+    /** No gateway's name is a prefix of another's, so each is revised by itself. */
+    static Setting<StatedProfile> termsSetting(int place, String account) {
+        return Setting.of(
+                "gateway-" + place + "-terms", text -> StatedProfile.stored(account, text), StatedProfile::terms);
     }
 
     /** The weakest that any node has read. Null until the gateway is bound. */

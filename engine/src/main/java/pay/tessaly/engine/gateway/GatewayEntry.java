@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.placement.SettingFamily;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.money.saga.GatewayNumber;
 import tools.jackson.databind.JsonNode;
@@ -30,6 +31,8 @@ public record GatewayEntry(
         boolean isProfileGiven,
         Rates rates) {
     public static final String PREFIX = "gateway/";
+    static final SettingFamily<GatewayEntry> BY_PLACE =
+            new SettingFamily<>(PREFIX, (place, text) -> parse(Integer.parseInt(place), text), GatewayEntry::text);
     public static final String DISTRUSTED = "?";
 
     /** It only says what new work is taken. A call that is committed goes out in any state. */
@@ -97,6 +100,10 @@ public record GatewayEntry(
     }
 
     public Map<String, String> asSetting() {
+        return BY_PLACE.at(place).to(this);
+    }
+
+    private String text() {
         byte[] value = Json.object(json -> {
             json.writeStringProperty("name", name)
                     .writeStringProperty("state", state.name())
@@ -114,10 +121,10 @@ public record GatewayEntry(
                 json.writeBooleanProperty("profile_given", true);
             }
         });
-        return Map.of(PREFIX + place, new String(value, UTF_8));
+        return new String(value, UTF_8);
     }
 
-    static GatewayEntry parse(int place, String setting) {
+    private static GatewayEntry parse(int place, String setting) {
         JsonNode json = Json.MAPPER.readTree(setting);
         return new GatewayEntry(
                 place,

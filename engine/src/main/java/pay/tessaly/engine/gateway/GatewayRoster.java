@@ -31,9 +31,8 @@ public record GatewayRoster(List<GatewayEntry> all, int founded) {
     public static GatewayRoster in(Map<String, String> settings) {
         int founded = GatewaySettings.count(settings);
         List<GatewayEntry> all = new ArrayList<>();
-        for (int place = 0; place < founded || settings.containsKey(GatewayEntry.PREFIX + place); place++) {
-            String setting = settings.get(GatewayEntry.PREFIX + place);
-            all.add(setting == null ? GatewayEntry.ofFlag(place) : GatewayEntry.parse(place, setting));
+        for (int place = 0; place < founded || GatewayEntry.BY_PLACE.at(place).isSetIn(settings); place++) {
+            all.add(GatewayEntry.BY_PLACE.at(place).findIn(settings).orElse(GatewayEntry.ofFlag(place)));
         }
         return new GatewayRoster(List.copyOf(all), founded);
     }

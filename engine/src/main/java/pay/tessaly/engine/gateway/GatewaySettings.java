@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.ClusterSettings;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Setting;
 
 /**
  * What one node is told about the gateways, beside what the cluster's settings hold. A payment's gateway is chosen by
@@ -16,8 +17,9 @@ import pay.tessaly.cluster.placement.Placement;
  * @param mayStartEmpty the gateway is the simulator of {@code tpay up}, which is a new account after it was killed
  */
 public record GatewaySettings(List<String> addresses, long keyTtlMs, boolean mayStartEmpty) implements ClusterSettings {
-    static final String KEY_TTL = "gateway-key-ttl-ms";
-    private static final String ADDRESSES = "gateways";
+    static final Setting<Long> KEY_TTL = Setting.number("gateway-key-ttl-ms");
+    private static final Setting<List<String>> ADDRESSES =
+            Setting.of("gateways", text -> List.of(text.split(",", -1)), all -> String.join(",", all));
 
     public static GatewaySettings of(List<URI> urls, long keyTtlMs, boolean mayStartEmpty) {
         return new GatewaySettings(urls.stream().map(GatewaySettings::addressOf).toList(), keyTtlMs, mayStartEmpty);
@@ -34,12 +36,12 @@ public record GatewaySettings(List<String> addresses, long keyTtlMs, boolean may
 
     @Override
     public Map<String, String> settings() {
-        return Map.of(ADDRESSES, String.join(",", addresses), KEY_TTL, Long.toString(keyTtlMs));
+        return Setting.together(ADDRESSES.to(addresses), KEY_TTL.to(keyTtlMs));
     }
 
     @Override
     public void check(Map<String, String> clusterSettings) {
-        List<String> founded = founded(clusterSettings);
+        List<String> founded = ADDRESSES.findIn(clusterSettings).orElse(addresses);
         boolean matches = founded.size() == addresses.size()
                 && IntStream.range(0, founded.size())
                         .allMatch(place -> isSame(founded.get(place), addresses.get(place))
@@ -57,15 +59,9 @@ public record GatewaySettings(List<String> addresses, long keyTtlMs, boolean may
         return GatewayAccounts.of(placement).unbound().isEmpty() ? FeatureLevel.LATEST : FeatureLevel.V0_6;
     }
 
-    private List<String> founded(Map<String, String> clusterSettings) {
-        String founded = clusterSettings.get(ADDRESSES);
-        return founded == null ? addresses : List.of(founded.split(","));
-    }
-
     /** That is settled when the cluster is founded. */
     public static int count(Map<String, String> clusterSettings) {
-        String founded = clusterSettings.getOrDefault(ADDRESSES, "");
-        return founded.indexOf(',') < 0 ? 1 : founded.split(",", -1).length;
+        return ADDRESSES.findIn(clusterSettings).map(List::size).orElse(1);
     }
 
     public static boolean hasSeveral(Map<String, String> clusterSettings) {
@@ -73,12 +69,11 @@ public record GatewaySettings(List<String> addresses, long keyTtlMs, boolean may
     }
 
     SharedTerm<Long> keyTtl() {
-        return new SharedTerm<>(KEY_TTL, keyTtlMs, Long::valueOf, String::valueOf, Math::min);
+        return new SharedTerm<>(KEY_TTL, keyTtlMs, Math::min);
     }
 
     /** The shorter holds, since too short a time only costs searches and waits. */
     public static long agreedKeyTtlMs(long ownMs, Map<String, String> clusterSettings) {
-        String agreed = clusterSettings.get(KEY_TTL);
-        return agreed == null ? ownMs : Math.min(ownMs, Long.parseLong(agreed));
+        return Math.min(ownMs, KEY_TTL.findIn(clusterSettings).orElse(ownMs));
     }
 }

@@ -135,8 +135,7 @@ public final class GatewayWatch {
 
     private void tick() {
         Placement placement = reactor.view().placement();
-        Map<String, String> settings = placement.settings();
-        long agreedMs = GatewaySettings.agreedKeyTtlMs(clusterSettings.keyTtlMs(), settings);
+        long agreedMs = GatewaySettings.agreedKeyTtlMs(clusterSettings.keyTtlMs(), placement.settings());
         if (!ticked && agreedMs < clusterSettings.keyTtlMs()) {
             LOG.warn(
                     "another node was given a shorter --gateway-key-ttl, so this one uses {} s too, until all have restarted with more",

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.placement.Setting;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.GatewayProfile.Feature;
 import pay.tessaly.engine.json.Json;
@@ -18,19 +19,20 @@ import pay.tessaly.engine.json.Json;
  * @param own null if this node has no such flag
  */
 public record ProfileInForce(@Nullable GatewayProfile own) {
-    private static final String SETTING = "gateway-profile";
-    private static final String FEATURES = "gateway-features";
+    private static final Setting<GatewayProfile> PROMISES =
+            Setting.of("gateway-profile", ProfileInForce::parse, GatewayProfile::toJson);
+    private static final Setting<Set<Feature>> FEATURES =
+            Setting.of("gateway-features", ProfileInForce::parseFeatures, ProfileInForce::format);
 
     /** Null if no node was given one. */
     @Nullable
     GatewayProfile in(Map<String, String> settings) {
-        String shared = settings.get(SETTING);
-        if (shared == null) {
+        if (!PROMISES.isSetIn(settings)) {
             return own;
         }
-        String features = settings.get(FEATURES);
         Set<Feature> offered = own == null ? Set.of() : own.features();
-        GatewayProfile clusters = parse(shared).with(features == null ? offered : parseFeatures(features));
+        GatewayProfile clusters =
+                PROMISES.in(settings).with(FEATURES.findIn(settings).orElse(offered));
         return own == null ? clusters : own.and(clusters);
     }
 
@@ -39,16 +41,8 @@ public record ProfileInForce(@Nullable GatewayProfile own) {
         if (own == null) {
             return;
         }
-        new SharedTerm<>(
-                        SETTING, own.with(Set.of()), ProfileInForce::parse, GatewayProfile::toJson, GatewayProfile::and)
-                .keep(reactor, self);
-        new SharedTerm<>(
-                        FEATURES,
-                        own.features(),
-                        ProfileInForce::parseFeatures,
-                        ProfileInForce::format,
-                        GatewayProfile::common)
-                .keep(reactor, self);
+        new SharedTerm<>(PROMISES, own.with(Set.of()), GatewayProfile::and).keep(reactor, self);
+        new SharedTerm<>(FEATURES, own.features(), GatewayProfile::common).keep(reactor, self);
     }
 
     private static String format(Set<Feature> features) {

@@ -7,11 +7,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Setting;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Reactor;
 
@@ -26,18 +26,15 @@ final class SharedTerm<T> {
     private static final long FOUNDING_POLL_MS = 250;
     private static final String REMOVED = "";
 
-    private final String setting;
+    private final Setting<T> setting;
     private final T own;
-    private final Function<String, T> parse;
-    private final Function<T, String> format;
+
     private final BinaryOperator<T> weaker;
     private @Nullable Boolean owesNote;
 
-    SharedTerm(String setting, T own, Function<String, T> parse, Function<T, String> format, BinaryOperator<T> weaker) {
+    SharedTerm(Setting<T> setting, T own, BinaryOperator<T> weaker) {
         this.setting = setting;
         this.own = own;
-        this.parse = parse;
-        this.format = format;
         this.weaker = weaker;
     }
 
@@ -53,12 +50,12 @@ final class SharedTerm<T> {
 
     /** Writes what is due now. */
     void offer(Reactor reactor, String self, Placement placement) {
-        Map<String, String> changes =
-                changes(self, placement.members(), placement.settingsUnder(setting), GatewayWatch.offers(reactor));
+        Map<String, String> changes = changes(
+                self, placement.members(), placement.settingsUnder(setting.name()), GatewayWatch.offers(reactor));
         if (changes.keySet().equals(Set.of(noteOf(self))) && !changes.containsValue(REMOVED)) {
             changes.forEach((name, value) -> GatewayWatch.configure(reactor, name, value));
         } else if (!changes.isEmpty()) {
-            GatewayWatch.revise(reactor, placement, setting, changes);
+            GatewayWatch.revise(reactor, placement, setting.name(), changes);
         }
     }
 
@@ -68,8 +65,8 @@ final class SharedTerm<T> {
      * @param offers whether it is this node's turn to write what any node could
      */
     Map<String, String> changes(String self, Collection<Member> members, Map<String, String> settings, boolean offers) {
-        String sharedText = settings.get(setting);
-        String ownText = format.apply(own);
+        String sharedText = settings.get(setting.name());
+        String ownText = setting.textOf(own);
         String noted = settings.get(noteOf(self));
         if (owesNote == null) {
             owesNote = sharedText != null && !sharedText.equals(ownText);
@@ -77,9 +74,9 @@ final class SharedTerm<T> {
         owesNote &= !ownText.equals(noted);
         Map<String, String> changes = new LinkedHashMap<>();
         if (sharedText == null) {
-            changes.put(setting, ownText);
-        } else if (offers || weakens(own, parse.apply(sharedText))) {
-            changes.putAll(review(parse.apply(sharedText), members, settings));
+            changes.put(setting.name(), ownText);
+        } else if (offers || weakens(own, setting.parse(sharedText))) {
+            changes.putAll(review(setting.parse(sharedText), members, settings));
         }
         if (owesNote || (noted != null && !noted.equals(ownText))) {
             changes.put(noteOf(self), ownText);
@@ -91,7 +88,7 @@ final class SharedTerm<T> {
         Map<String, T> notes = new TreeMap<>();
         settings.forEach((name, value) -> {
             if (name.startsWith(noteOf(""))) {
-                notes.put(name, parse.apply(value));
+                notes.put(name, setting.parse(value));
             }
         });
         Set<String> present = members.stream()
@@ -105,7 +102,7 @@ final class SharedTerm<T> {
         T weakest = notes.values().stream().reduce(own, weaker);
         Map<String, String> changes = new LinkedHashMap<>();
         if (weakens(weakest, shared)) {
-            changes.put(setting, format.apply(weaker.apply(weakest, shared)));
+            changes.put(setting.name(), setting.textOf(weaker.apply(weakest, shared)));
             notes.forEach((name, note) -> {
                 if (!weakens(note, shared)) {
                     changes.put(name, REMOVED);
@@ -118,7 +115,7 @@ final class SharedTerm<T> {
                 }
             });
         } else if (notes.size() == present.size() && !weakest.equals(shared)) {
-            changes.put(setting, format.apply(weakest));
+            changes.put(setting.name(), setting.textOf(weakest));
         }
         return changes;
     }
@@ -128,6 +125,6 @@ final class SharedTerm<T> {
     }
 
     private String noteOf(String member) {
-        return setting + '/' + member;
+        return setting.name() + '/' + member;
     }
 }

@@ -1,9 +1,10 @@
 package pay.tessaly.engine.gateway;
 
-import java.util.Map;
 import java.util.stream.Stream;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Setting;
+import pay.tessaly.cluster.placement.SettingFamily;
 import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.secret.Seal;
@@ -13,8 +14,6 @@ import pay.tessaly.engine.secret.Seal;
  * so a restored cluster tries these too. Since V0_6.
  */
 public final class UsedKeys {
-    /** The gateway's place and the sealed key follow. The value is the id of the first cluster that used it. */
-    private static final String PREFIX = "used-key/";
 
     private final Reactor reactor;
     private final GatewayLinks links;
@@ -30,22 +29,22 @@ public final class UsedKeys {
                 ? links.keyOf(gateway)
                 : null;
         if (key != null) {
-            String name = prefixOf(gateway) + links.seal().closeAlike(key);
-            if (!placement.settings().containsKey(name) && GatewayWatch.offers(reactor)) {
-                GatewayWatch.revise(reactor, placement, name, Map.of(name, Long.toString(placement.clusterId())));
+            Setting<Long> used = firstUsers(gateway).at(links.seal().closeAlike(key));
+            if (!used.isSetIn(placement) && GatewayWatch.offers(reactor)) {
+                GatewayWatch.revise(reactor, placement, used.name(), used.to(placement.clusterId()));
             }
         }
     }
 
     /** Those of the clusters that this one was restored from, unless they had another cluster secret. */
     public static Stream<String> ofLostClusters(Placement placement, GatewayEntry gateway, Seal seal) {
-        String prefix = prefixOf(gateway);
-        return placement.settingsUnder(prefix).entrySet().stream()
-                .filter(used -> !used.getValue().equals(Long.toString(placement.clusterId())))
-                .flatMap(used -> Stream.ofNullable(seal.open(used.getKey().substring(prefix.length()))));
+        return firstUsers(gateway).allIn(placement).entrySet().stream()
+                .filter(used -> used.getValue() != placement.clusterId())
+                .flatMap(used -> Stream.ofNullable(seal.open(used.getKey())));
     }
 
-    private static String prefixOf(GatewayEntry gateway) {
-        return PREFIX + gateway.place() + '/';
+    /** For each sealed key, the id of the first cluster that used it. */
+    private static SettingFamily<Long> firstUsers(GatewayEntry gateway) {
+        return SettingFamily.ofNumbers("used-key/" + gateway.place() + '/');
     }
 }

@@ -1,10 +1,10 @@
 package pay.tessaly.engine.legacy;
 
 import java.util.Iterator;
-import java.util.Map;
 import java.util.function.Consumer;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Setting;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.BindingCheck;
 import pay.tessaly.engine.gateway.BindingCheck.Verdict;
@@ -45,8 +45,8 @@ public final class RecordedIdentity {
         this.feed = feed;
         this.then = then;
         placement = reactor.view().newest();
-        mark = placement.settings().getOrDefault("gateway-mark/" + entry.place(), "");
-        reference = placement.settings().getOrDefault("gateway-first-reference/" + entry.place(), "");
+        mark = recorded("gateway-mark/");
+        reference = recorded("gateway-first-reference/");
     }
 
     /** The {@link BindingCheck} of every node. */
@@ -61,12 +61,16 @@ public final class RecordedIdentity {
                 .start(GatewaySettings.addressOf(links.urlOf(entry)));
     }
 
+    /** Empty if the earlier release noted none. */
+    private String recorded(String prefix) {
+        return Setting.text(prefix + entry.place()).findIn(placement).orElse("");
+    }
+
     private void start(String address) {
-        Map<String, String> settings = placement.settings();
-        String answeredAt = settings.get("gateway-answered-at/" + entry.place());
+        String answeredAt = recorded("gateway-answered-at/");
         if (!mark.isEmpty()) {
             feed.read(0, FIRST_ROWS, this::compareRows, _ -> then.accept(Verdict.UNKNOWN));
-        } else if (answeredAt == null) {
+        } else if (answeredAt.isEmpty()) {
             // The gateway has never answered an earlier release, so nothing was sent to it.
             then.accept(Verdict.FITS);
         } else if (entry.url().isEmpty() && !GatewaySettings.isSame(answeredAt, address)) {

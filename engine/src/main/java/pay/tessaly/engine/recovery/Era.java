@@ -4,28 +4,25 @@ import java.util.Map;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Setting;
 
 /**
  * Names the time since the resume of a restore that lost history. The repeat of a request that failed without a trace looks just like a
  * new request, so from then on a new one must say that it is new, by naming the era.
  */
 public final class Era {
-    private static final String SETTING = "era";
+    private static final Setting<String> NAME = Setting.text("era").withDefault("");
 
-    private static final String BEGAN_AT = "era-began";
-    public static final Map<String, String> NONE = Map.of(SETTING, "", BEGAN_AT, "");
+    private static final Setting<Long> BEGAN_AT = Setting.number("era-began").withDefault(0L);
+    public static final Map<String, String> NONE = Setting.together(NAME.removal(), BEGAN_AT.removal());
 
-    private static final Function<Placement, String> READER = Era::read;
+    private static final Function<Placement, String> READER = NAME::in;
 
     private Era() {}
 
     /** Empty until such a resume. A restore that loses nothing keeps it. */
     public static String of(Placement placement) {
         return placement.derive(READER);
-    }
-
-    private static String read(Placement placement) {
-        return placement.settings().getOrDefault(SETTING, "");
     }
 
     /** Whether a request that names this era, or none, may be about something that a restore lost. */
@@ -41,11 +38,11 @@ public final class Era {
 
     /** The time of day of the resume, or 0 if there was none. */
     static long beganAtMs(Placement placement) {
-        return Long.parseLong(placement.settings().getOrDefault(BEGAN_AT, "0"));
+        return BEGAN_AT.in(placement);
     }
 
     public static Map<String, String> begunIn(Placement placement, long wallMs) {
-        return Map.of(
-                SETTING, Long.toString(placement.clusterId(), Character.MAX_RADIX), BEGAN_AT, Long.toString(wallMs));
+        return Setting.together(
+                NAME.to(Long.toString(placement.clusterId(), Character.MAX_RADIX)), BEGAN_AT.to(wallMs));
     }
 }

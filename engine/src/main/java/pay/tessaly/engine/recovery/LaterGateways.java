@@ -3,8 +3,10 @@ package pay.tessaly.engine.recovery;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import pay.tessaly.cluster.directory.DirectoryCommand;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Setting;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.GatewayEntry;
@@ -19,64 +21,64 @@ import pay.tessaly.engine.metrics.LastBackup;
  * says to ask. If an older backup is restored, a resent request that names the gateway raises the question.
  */
 public final class LaterGateways {
-    /** A backup that has this setting asks. */
-    private static final String EXPECTED = "gateways-expected";
+    /** A backup that has this setting asks. It is true once gateways may be added, and false until such a backup is taken. */
+    private static final Setting<Boolean> EXPECTED =
+            Setting.of("gateways-expected", "allowed"::equals, isAllowed -> isAllowed ? "allowed" : "awaits-backup");
 
-    private static final String AWAITS_BACKUP = "awaits-backup";
-    private static final String ALLOWED = "allowed";
+    /** In a restored cluster, whether the question has been answered. It isn't set if nothing has raised it. */
+    private static final Setting<Boolean> ANSWERED =
+            Setting.of("restore-gateways", "answered"::equals, isAnswered -> isAnswered ? "answered" : "open");
 
-    /** The state of the question, in a restored cluster. */
-    private static final String QUESTION = "restore-gateways";
+    /** The places of the gateways that the lost cluster no longer used. */
+    private static final Setting<List<Integer>> RETIRED_IN_BACKUP = Setting.<List<Integer>>of(
+                    "restore-retired",
+                    text -> Stream.of(text.split(",", -1)).map(Integer::valueOf).toList(),
+                    places -> places.stream().map(String::valueOf).collect(Collectors.joining(",")))
+            .withDefault(List.of());
 
-    private static final String OPEN = "open";
-
-    private static final String RETIRED_IN_BACKUP = "restore-retired";
-
-    public static final Map<String, String> ONCE_BACKED_UP = Map.of(EXPECTED, AWAITS_BACKUP);
-    public static final Map<String, String> FROM_NOW_ON = Map.of(EXPECTED, ALLOWED);
-    public static final Map<String, String> NAMED = Map.of(QUESTION, "answered");
+    public static final Map<String, String> ONCE_BACKED_UP = EXPECTED.to(false);
+    public static final Map<String, String> FROM_NOW_ON = EXPECTED.to(true);
+    public static final Map<String, String> NAMED = ANSWERED.to(true);
 
     private LaterGateways() {}
 
     /** Whether a restore of these settings asks for the gateways. */
     public static boolean areExpected(Placement placement) {
-        return placement.settings().containsKey(EXPECTED);
+        return EXPECTED.isSetIn(placement);
     }
 
     /** A restored cluster may always get back those that it has lost. */
     public static boolean mayBeAdded(Placement placement) {
-        return ALLOWED.equals(placement.settings().get(EXPECTED))
-                || !placement.settings().containsKey(LastBackup.SETTING)
+        return EXPECTED.findIn(placement).orElse(false)
+                || !LastBackup.TAKEN_AT_MS.isSetIn(placement)
                 || PayoutGate.isAhead(placement);
     }
 
     /** The settings of a cluster that is restored from this one, and has lost its latest changes. */
     public static Map<String, String> afterRestoreOf(Placement old) {
-        String idle = GatewayRoster.of(old).all().stream()
+        List<Integer> idle = GatewayRoster.of(old).all().stream()
                 .filter(gateway -> mayBeClosed(gateway, old))
-                .map(gateway -> Integer.toString(gateway.place()))
-                .collect(Collectors.joining(","));
-        return Map.of(QUESTION, areExpected(old) || areInDoubt(old) ? OPEN : "", RETIRED_IN_BACKUP, idle);
+                .map(GatewayEntry::place)
+                .toList();
+        return Setting.together(
+                areExpected(old) || areInDoubt(old) ? ANSWERED.to(false) : ANSWERED.removal(),
+                RETIRED_IN_BACKUP.to(idle));
     }
 
     /** A closed account looks like an outage. So until a restore is finished, it passes over none that the lost cluster still used. */
     public static boolean mayBeClosed(GatewayEntry gateway, Placement placement) {
         return gateway.isRetired()
                 && (RecoveryStage.of(placement) == RecoveryStage.LIVE
-                        || List.of(placement
-                                        .settings()
-                                        .getOrDefault(RETIRED_IN_BACKUP, "")
-                                        .split(",", -1))
-                                .contains(Integer.toString(gateway.place())));
+                        || RETIRED_IN_BACKUP.in(placement).contains(gateway.place()));
     }
 
     public static boolean areNamed(Placement placement) {
-        return placement.settings().entrySet().containsAll(NAMED.entrySet());
+        return ANSWERED.findIn(placement).orElse(false);
     }
 
     /** While they are, no search proves that a payment wasn't made. */
     public static boolean areInDoubt(Placement placement) {
-        return OPEN.equals(placement.settings().get(QUESTION))
+        return !ANSWERED.findIn(placement).orElse(true)
                 && !RecoveryStage.of(placement).hasResumed();
     }
 
@@ -85,14 +87,14 @@ public final class LaterGateways {
         if (RecoveryStage.of(placement).hasResumed()) {
             return false;
         }
-        if (!placement.settings().getOrDefault(QUESTION, "").isEmpty()) {
+        if (ANSWERED.isSetIn(placement)) {
             return areInDoubt(placement);
         }
         var ask = new DirectoryCommand.Revise(
                 reactor.loop().random().nextLong(),
-                QUESTION,
-                placement.settingsUnder(QUESTION),
-                Map.of(QUESTION, OPEN));
+                ANSWERED.name(),
+                placement.settingsUnder(ANSWERED.name()),
+                ANSWERED.to(false));
         reactor.router().write(Shard.DIRECTORY_ID, ask, _ -> {});
         return true;
     }

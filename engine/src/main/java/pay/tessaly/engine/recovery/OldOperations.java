@@ -5,6 +5,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.ClusterLevel;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.SettingFamily;
 import pay.tessaly.engine.gateway.GatewayRoster;
 
 /**
@@ -15,7 +16,8 @@ import pay.tessaly.engine.gateway.GatewayRoster;
  * @param lastSeq the feed's last row when the cluster had reached V0_7
  */
 public record OldOperations(long afterSeq, long lastSeq) {
-    private static final String PREFIX = "old-operations/";
+    public static final SettingFamily<OldOperations> BY_GATEWAY =
+            new SettingFamily<>("old-operations/", (_, text) -> parse(text), OldOperations::text);
 
     /** Whether some gateway may have a late failure that the books lack, and that no row will bring. */
     public static boolean areUnread(Placement placement) {
@@ -23,7 +25,7 @@ public record OldOperations(long afterSeq, long lastSeq) {
     }
 
     public static boolean areUnread(Placement placement, int place) {
-        if (ClusterLevel.foundedAt(placement.settings()).atLeast(FeatureLevel.V0_7)
+        if (ClusterLevel.foundedAt(placement).atLeast(FeatureLevel.V0_7)
                 || GatewayRoster.of(placement).isClosed(place)) {
             return false;
         }
@@ -32,19 +34,15 @@ public record OldOperations(long afterSeq, long lastSeq) {
     }
 
     public static @Nullable OldOperations savedIn(Placement placement, int place) {
-        String value = placement.settings().get(setting(place));
-        if (value == null) {
-            return null;
-        }
-        String[] seqs = value.split("/", -1);
+        return BY_GATEWAY.at(place).findIn(placement).orElse(null);
+    }
+
+    private static OldOperations parse(String text) {
+        String[] seqs = text.split("/", -1);
         return new OldOperations(Long.parseLong(seqs[0]), Long.parseLong(seqs[1]));
     }
 
-    public static String setting(int place) {
-        return PREFIX + place;
-    }
-
-    public String value() {
+    private String text() {
         return afterSeq + "/" + lastSeq;
     }
 

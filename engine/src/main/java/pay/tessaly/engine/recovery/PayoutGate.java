@@ -2,8 +2,8 @@ package pay.tessaly.engine.recovery;
 
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Setting;
 import pay.tessaly.engine.shard.Intake;
 
 /**
@@ -14,17 +14,18 @@ public final class PayoutGate {
     /** All that the gate reads and changes starts with this. */
     public static final String PREFIX = "restore";
 
-    private static final String CLOSED = Intake.PAYOUT_GATE;
-    private static final String LISTED_AT = "restore-payouts-listed";
-    private static final String FINISH_ASKED = "restore-finish";
+    private static final Setting<Boolean> CLOSED = Intake.PAYOUT_GATE;
+    private static final Setting<Long> LISTED_AT = Setting.number("restore-payouts-listed");
+    private static final Setting<Boolean> FINISH_ASKED = Setting.flag("restore-finish", "yes");
 
-    public static final Map<String, String> CLOSING = Map.of(CLOSED, "wait");
-    public static final Map<String, String> NONE = Map.of(CLOSED, "", LISTED_AT, "", FINISH_ASKED, "");
+    public static final Map<String, String> CLOSING = CLOSED.to(true);
+    public static final Map<String, String> NONE =
+            Setting.together(CLOSED.removal(), LISTED_AT.removal(), FINISH_ASKED.removal());
 
     private PayoutGate() {}
 
     public static boolean isClosed(Placement placement) {
-        return placement.settings().containsKey(CLOSED);
+        return CLOSED.in(placement);
     }
 
     /** Whether a restore keeps new payouts back, by the gate or by the pause before it. */
@@ -33,30 +34,25 @@ public final class PayoutGate {
     }
 
     public static Map<String, String> listed(long wallMs) {
-        return Map.of(LISTED_AT, Long.toString(wallMs));
+        return LISTED_AT.to(wallMs);
     }
 
     /** When the operator last gave the provider's list. */
     public static Optional<Long> listedAtMs(Placement placement) {
-        return Optional.ofNullable(placement.settings().get(LISTED_AT)).map(Long::valueOf);
+        return LISTED_AT.findIn(placement);
     }
 
     /** A lost payout is booked safely only while the gateway is searched first, so the finish waits for the gate. */
     public static Map<String, String> finishing(Placement placement) {
-        return isClosed(placement) ? Map.of(FINISH_ASKED, "yes") : Map.of(RecoveryStage.SETTING, "");
+        return isClosed(placement) ? FINISH_ASKED.to(true) : RecoveryStage.BACKUP_AT_MS.removal();
     }
 
     /** Whether an operator has said that no client will send an old id again. */
     public static boolean isFinishAsked(Placement placement) {
-        return RecoveryStage.of(placement) == RecoveryStage.LIVE
-                || placement.settings().containsKey(FINISH_ASKED);
+        return RecoveryStage.of(placement) == RecoveryStage.LIVE || FINISH_ASKED.in(placement);
     }
 
     public static Map<String, String> opening(Placement placement) {
-        Map<String, String> changes = new TreeMap<>(NONE);
-        if (placement.settings().containsKey(FINISH_ASKED)) {
-            changes.put(RecoveryStage.SETTING, "");
-        }
-        return changes;
+        return FINISH_ASKED.in(placement) ? Setting.together(NONE, RecoveryStage.BACKUP_AT_MS.removal()) : NONE;
     }
 }

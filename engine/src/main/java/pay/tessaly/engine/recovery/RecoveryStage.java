@@ -1,8 +1,11 @@
 package pay.tessaly.engine.recovery;
 
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Setting;
+import pay.tessaly.engine.shard.Intake;
 
 /**
  * How far a cluster has come since a restore. Only an operator moves it on, and it never goes back, so a node with old
@@ -20,23 +23,21 @@ public enum RecoveryStage {
     LIVE;
 
     /** When the backup was taken. It is set until the cluster is {@link #LIVE}. */
-    public static final String SETTING = "restored-from";
+    public static final Setting<Long> BACKUP_AT_MS = Setting.number("restored-from");
 
     /** Set once the lost cluster's last request shows in a search. Its value is the cluster's id, since settings outlive a restore. */
-    static final String OUTWAITED = "restore-outwaited";
-
-    /** The value of a pause that the restore made. */
-    public static final String PAUSE = "restore";
+    static final Setting<Long> OUTWAITED = Setting.number("restore-outwaited");
 
     public static RecoveryStage of(Placement placement) {
-        Map<String, String> settings = placement.settings();
-        if (!settings.containsKey(SETTING)) {
+        if (!BACKUP_AT_MS.isSetIn(placement)) {
             return LIVE;
         }
-        if (isOwnPause(settings, "paused/checkouts")) {
+        if (Intake.CHECKOUTS.isPausedByRestore(placement)) {
             return STANDBY;
         }
-        return isOwnPause(settings, "paused/payouts") || isOwnPause(settings, "paused/refunds") ? REPLAYING : SEARCHING;
+        return Intake.PAYOUTS.isPausedByRestore(placement) || Intake.REFUNDS.isPausedByRestore(placement)
+                ? REPLAYING
+                : SEARCHING;
     }
 
     /** Whether an operator has said that the clients have sent everything again. */
@@ -51,24 +52,20 @@ public enum RecoveryStage {
 
     /** It stays true after the last stage, and is never true of a cluster that wasn't restored. */
     public static boolean hasOutwaited(Placement placement) {
-        return Long.toString(placement.clusterId()).equals(placement.settings().get(OUTWAITED));
+        return OUTWAITED.findIn(placement).equals(Optional.of(placement.clusterId()));
     }
 
     /** The settings with which a cluster that takes this one's place, and has lost nothing, goes on where it was. */
     public static Map<String, String> carriedOver(Placement old, long newClusterId) {
         Map<String, String> settings = new TreeMap<>(RestoredRelease.afterRestoreOf(old));
         if (hasOutwaited(old)) {
-            settings.put(OUTWAITED, Long.toString(newClusterId));
+            settings.putAll(OUTWAITED.to(newClusterId));
         }
         return settings;
     }
 
-    public static boolean isOwnPause(Map<String, String> settings, String name) {
-        return settings.getOrDefault(name, "").startsWith(PAUSE);
-    }
-
     /** Only for a cluster that isn't {@link #LIVE}. */
     public static long backupAtMs(Placement placement) {
-        return Long.parseLong(placement.settings().get(SETTING));
+        return BACKUP_AT_MS.in(placement);
     }
 }

@@ -76,8 +76,8 @@ final class SincePromotion {
         }
         long leftMs = PROOF_AFTER_MS - ms();
         if (leftMs <= 0) {
-            var news = new DirectoryCommand.Configure(
-                    reactor.loop().random().nextLong(), RecoveryStage.OUTWAITED, Long.toString(placement.clusterId()));
+            var news = DirectoryCommand.Configure.of(
+                    reactor.loop().random().nextLong(), RecoveryStage.OUTWAITED, placement.clusterId());
             reactor.router().write(Shard.DIRECTORY_ID, news, _ -> {});
         }
         reactor.loop().schedule(leftMs <= 0 ? SAVE_EVERY_MS : Math.min(leftMs, SAVE_EVERY_MS), this::tellOnceOutwaited);

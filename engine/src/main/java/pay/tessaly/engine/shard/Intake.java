@@ -2,6 +2,7 @@ package pay.tessaly.engine.shard;
 
 import pay.tessaly.cluster.placement.ArchiveMove;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Setting;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.engine.json.Json;
@@ -14,23 +15,29 @@ public enum Intake {
     PAYOUTS;
 
     /** Set while new payouts wait for an operator's answers after a restore. */
-    public static final String PAYOUT_GATE = "restore-payouts";
+    public static final Setting<Boolean> PAYOUT_GATE = Setting.flag("restore-payouts", "wait");
 
-    private final String setting = "paused/" + Json.name(this);
+    @SuppressWarnings("ImmutableEnumChecker") // A setting is immutable.
+    private final Setting<Pause> pause =
+            Setting.of("paused/" + Json.name(this), Pause::parse, Pause::text).withDefault(Pause.NONE);
 
-    public String setting() {
-        return setting;
+    public Setting<Pause> pause() {
+        return pause;
     }
 
     public boolean isPaused(Placement placement) {
-        return placement.settings().containsKey(setting)
+        return pause.isSetIn(placement)
                 || StandbySetting.isOn(placement)
                 || awaitsStore(placement)
                 || awaitsOperator(placement);
     }
 
+    public boolean isPausedByRestore(Placement placement) {
+        return pause.in(placement).byRestore();
+    }
+
     public boolean awaitsOperator(Placement placement) {
-        return this == PAYOUTS && placement.settings().containsKey(PAYOUT_GATE);
+        return this == PAYOUTS && PAYOUT_GATE.in(placement);
     }
 
     /** Whether it waits for the archive's store to record that nothing else does. */

@@ -99,7 +99,7 @@ class SharedTermTest {
     void aWriteThatCrossedAWeakerOneIsMended() {
         start("a", 40);
 
-        settings.put(GatewaySettings.KEY_TTL, "100");
+        settings.putAll(GatewaySettings.KEY_TTL.to(100L));
         run();
 
         assertThat(agreed()).isEqualTo(40);

@@ -80,7 +80,7 @@ public final class ArchiveRestore {
     /** Only reads the store, and the cluster may be running. The result can never be promoted. */
     public Copy drill(Disk work, long newClusterId) {
         Copy copy = untilSteady(() -> read(work, newClusterId, true));
-        copy.settings.put(StandbySetting.NAME, StandbySetting.DRILL);
+        copy.settings.putAll(StandbySetting.DRILL);
         return copy;
     }
 
@@ -118,8 +118,8 @@ public final class ArchiveRestore {
         ArchiveSetting.Stage stage = old.stage().trails() ? ArchiveSetting.Stage.CATCHING_UP : ArchiveSetting.Stage.ON;
         copy.settings.putAll(
                 ArchiveMove.continuing(new ArchiveSetting(newClusterId, 1, stage, old.segmentBytes(), url)));
-        copy.settings.put(StandbySetting.LAST_WRITE, Long.toString(copy.source.lastWrittenMs()));
-        copy.settings.put(StandbySetting.NAME, StandbySetting.succeeding(old.clusterId(), copy.endMs));
+        copy.settings.putAll(StandbySetting.succeeding(
+                new StandbySetting.Predecessor(old.clusterId(), copy.endMs), copy.source.lastWrittenMs()));
         return copy;
     }
 
@@ -182,7 +182,7 @@ public final class ArchiveRestore {
                         ? RecoveryStage.carriedOver(placement, newClusterId)
                         : RestoredSettings.forRecovery(placement, endMs));
         if (Tiering.isUsed(placement)) {
-            settings.put(Tiering.EARLIER_STORES, new Tiering.Store(placement.clusterId(), url).value());
+            settings.putAll(Tiering.EARLIER_STORES.to(List.of(new Tiering.Store(placement.clusterId(), url))));
         }
         new RestorePoint(placement.clusterId(), endMs, historyEnds).addTo(placement, settings);
         return new Copy(source, settings, historyEnds, endMs);

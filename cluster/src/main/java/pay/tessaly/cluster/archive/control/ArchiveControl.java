@@ -200,14 +200,14 @@ public final class ArchiveControl {
         LOG.info("the archive at {} goes from {} to {}", from.url(), from.stage(), to);
         ArchiveSetting next = from.at(to);
         Map<String, String> changes =
-                from.stage() == Stage.OPEN ? ArchiveMove.continuing(next) : Map.of(ArchiveSetting.NAME, next.value());
+                from.stage() == Stage.OPEN ? ArchiveMove.continuing(next) : ArchiveSetting.SETTING.to(next);
         revise(read, to.protects() ? ArchiveMove.endingWait(changes, read) : changes);
     }
 
     private void revise(Placement read, Map<String, String> changes) {
         stepping = true;
         var change = new DirectoryCommand.Revise(
-                loop.random().nextLong(), ArchiveSetting.NAME, read.settingsUnder(ArchiveSetting.NAME), changes);
+                loop.random().nextLong(), ArchiveSetting.PREFIX, read.settingsUnder(ArchiveSetting.PREFIX), changes);
         reactor.router().write(Shard.DIRECTORY_ID, change, _ -> stepping = false);
     }
 

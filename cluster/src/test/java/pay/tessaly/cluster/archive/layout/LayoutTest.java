@@ -68,7 +68,7 @@ class LayoutTest {
     @Test
     void aRestoredClusterDoesNotTakeOverTheSetting() {
         var setting = new ArchiveSetting(1, 1, ArchiveSetting.Stage.ON, 4096, "/mnt/pay archive");
-        Map<String, String> settings = Map.of(ArchiveSetting.NAME, setting.value());
+        Map<String, String> settings = ArchiveSetting.SETTING.to(setting);
 
         assertThat(ArchiveSetting.of(new Placement(1, 1, true, List.of(), List.of(), settings)))
                 .isEqualTo(setting);

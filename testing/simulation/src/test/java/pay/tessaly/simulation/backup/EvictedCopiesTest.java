@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -96,7 +95,7 @@ class EvictedCopiesTest extends ArchivedShop {
     void aClusterThatWasUpgradedWithoutOneEvictsNoMoreUntilItHasOne() {
         Placement placement = world.placement().orElseThrow();
         var asBefore = new DirectoryCommand.Revise(
-                1, ArchiveSetting.NAME, placement.settingsUnder(ArchiveSetting.NAME), Map.of(Tiering.KEEP_LOCAL, "0"));
+                1, ArchiveSetting.PREFIX, placement.settingsUnder(ArchiveSetting.PREFIX), Tiering.KEEP_LOCAL.to(0L));
         world.anyMachine().node().reactors().getFirst().router().write(Shard.DIRECTORY_ID, asBefore, _ -> {});
         assertKeepsAll();
         assertThat(status().required("needs_spare").asBoolean()).isTrue();

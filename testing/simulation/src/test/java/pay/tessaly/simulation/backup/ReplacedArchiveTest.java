@@ -135,8 +135,8 @@ class ReplacedArchiveTest extends ArchivedShop {
         Node node = world.machines().getFirst().node();
         var start = new DirectoryCommand.Revise(
                 1,
-                ArchiveSetting.NAME,
-                placement.settingsUnder(ArchiveSetting.NAME),
+                ArchiveSetting.PREFIX,
+                placement.settingsUnder(ArchiveSetting.PREFIX),
                 Tiering.replacing(placement, node.archive().newEpoch(placement, MemoryStore.OTHER_URL, false)));
         Reactor reactor = node.reactors().getFirst();
         node.archive()
