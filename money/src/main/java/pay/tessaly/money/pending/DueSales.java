@@ -112,12 +112,13 @@ final class DueSales implements Encodable {
     }
 
     /**
-     * The releases before one position have their events.
+     * The releases before one position have their events. Until a sale has been taken this notes nothing: an image below V0_7
+     * has no place for it, so a replica that had restarted would differ from its peers after the upgrade.
      *
      * @param releasesEnd where the last release so far ends
      */
     void noteTold(long upTo, long releasesEnd) {
-        if (upTo >= nextToldAt) {
+        if (marks > 0 && upTo >= nextToldAt) {
             lastTold = nextTold;
             nextTold = lastTaken;
             nextToldAt = releasesEnd;
