@@ -37,4 +37,6 @@ That rest is in the limiter of release 0.4, on nodes that still run it, so no la
 
 No money moves twice, and no answer is wrong. The guide to upgrading says to do it outside a peak. Upgraded nodes keep to their share of a stated rate at any level.
 
-**Tests.** The suite, and `ManyNodesBudgetTest.fewCallsAreRefusedBeforeTheUpgrade`. `BindingUpgradeTest.aStatedRateHoldsBeforeTheLevelRises`.
+**Closed** by the third way: since 0.7, [nodes of 0.4 are no peers](../upgrade-floor.md). The suite and the model's case went with them.
+
+**Tests.** `PeerNetworkTest.aPeerBelowTheFloorGetsNoProof`. `BindingUpgradeTest.aStatedRateHoldsBeforeTheLevelRises`.

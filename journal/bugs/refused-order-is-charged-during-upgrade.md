@@ -10,4 +10,4 @@
 
 **Cost.** During an upgrade a card number or a withdrawn currency gets 503 with the reason, and not 422.
 
-**Test.** `RepeatedRequestTest.aRuleThatAnOlderNodeMayLackRefusesNothingForGood`.
+**Test.** Since 0.7 [such nodes are no peers](../upgrade-floor.md), so the fix is gone: `PeerNetworkTest.aPeerBelowTheFloorGetsNoProof`.

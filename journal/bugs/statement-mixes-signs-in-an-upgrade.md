@@ -10,4 +10,4 @@
 
 **Cost.** A statement that is paged just as the level rises still has both forms.
 
-**Test.** `OldPayoutsTest.aStatementHasTheOldSignsUntilTheUpgradeIsOver`.
+**Test.** Since 0.7 [such nodes are no peers](../upgrade-floor.md), so the fix is gone: `PeerNetworkTest.aPeerBelowTheFloorGetsNoProof`.

@@ -2,4 +2,5 @@
 # Sourced by plant-bugs.sh.
 # The step from an older release.
 plant serves-before-outbox inherited-outbox legacy/InheritedOutbox 'outbox.size() == 0' true
-plant level-rises-early upgrade directory/Supervisor 'all : all.atFloor()' 'all : all'
+plant level-rises-early upgrade-0.6 directory/Supervisor 'all : all.atFloor()' 'all : all'
+plant told-below-its-level parts pending/DueSales 'marks > 0 && upTo' 'upTo'

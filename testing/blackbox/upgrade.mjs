@@ -1,4 +1,4 @@
-// A cluster of an older build is upgraded, with open holds and late facts. One of 0.4 or later goes a node at a time, and an older one stops and starts.
+// A cluster of an older build is upgraded, with open holds and late facts. One of 0.6 goes a node at a time, and an older one stops and starts.
 import { readFileSync } from "node:fs";
 import { splitThroughOutage } from "./growing.mjs";
 import { addRows, failLate } from "./late-facts.mjs";
@@ -61,7 +61,7 @@ async function stopAndStart(stage) {
 /** @param {Stage} stage */
 export async function upgrade(stage) {
   const { rig, dice, step } = stage;
-  await (rig.isFoundedOn("0.2") || rig.isFoundedOn("0.3") ? stopAndStart : roll)(stage);
+  await (["0.2", "0.3", "0.4", "0.5"].some((release) => rig.isFoundedOn(release)) ? stopAndStart : roll)(stage);
   await step("the holds are parked", async () => {
     await until("holds are parked", 10, async () => (await parkedHolds(rig)) > 100);
     stage.script.oldUntil = now();

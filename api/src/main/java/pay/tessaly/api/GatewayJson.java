@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
@@ -48,7 +47,7 @@ public final class GatewayJson {
         if (!body.has(GATEWAY)) {
             return GatewayNumber.BY_HASH;
         }
-        exchange.requireLevel(FeatureLevel.V0_5);
+
         return named(exchange, body).number();
     }
 

@@ -4,7 +4,6 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.recovery.RestoredRelease;
@@ -41,7 +40,7 @@ public record RulesForNew(Exchange exchange, Shard shard, Encodable query) {
         } catch (Problem refusal) {
             if (RestoredRelease.isEarlier(exchange.placement())) {
                 then.accept(() -> {
-                    throw forEveryCopy(refusal);
+                    throw refusal;
                 });
                 return;
             }
@@ -54,20 +53,12 @@ public record RulesForNew(Exchange exchange, Shard shard, Encodable query) {
                             answer -> exchange.run(() -> {
                                 Decoder saved = Exchange.body(answer);
                                 if (saved.choice(Verdict.ALL) != Verdict.OK || !isSame.test(saved)) {
-                                    throw forEveryCopy(refusal);
+                                    throw refusal;
                                 }
                                 then.accept(() -> {});
                             }));
             return;
         }
         then.accept(() -> {});
-    }
-
-    /** A caller takes a 422 for final, while a node of an earlier release may yet accept another copy. Later rules wait for their own level. */
-    private Problem forEveryCopy(Problem refusal) {
-        return exchange.placement().featureLevel().atLeast(FeatureLevel.V0_5)
-                ? refusal
-                : Problem.unavailable(
-                        refusal.getMessage() + ". Until the upgrade is over, an older node may still take it");
     }
 }

@@ -18,7 +18,7 @@ public enum FeatureLevel {
     public static final FeatureLevel LATEST = ALL.getLast();
 
     /** The oldest level that this build serves at, or shares a cluster with. It only replays the logs of earlier ones. */
-    public static final FeatureLevel FLOOR = V0_4;
+    public static final FeatureLevel FLOOR = V0_6;
 
     public boolean atLeast(FeatureLevel other) {
         return compareTo(other) >= 0;

@@ -1,6 +1,5 @@
 package pay.tessaly.node;
 
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.archive.upload.Uplink;
 import pay.tessaly.cluster.host.Loop;
@@ -10,7 +9,7 @@ import pay.tessaly.engine.metrics.Readings;
 /** The archive's metrics, for one of the node's reactors to report. */
 record ArchiveMeters(Node node, Loop loop) {
     void addTo(Readings readings) {
-        if (node.view().hasPlacement() && node.view().newest().featureLevel().atLeast(FeatureLevel.V0_5)) {
+        if (node.view().hasPlacement()) {
             readings.add(Metric.HISTORY_FETCHES, node.segments().succeeded(), "succeeded");
             readings.add(Metric.HISTORY_FETCHES, node.segments().failed(), "failed");
         }

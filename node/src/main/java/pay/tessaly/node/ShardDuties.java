@@ -17,6 +17,7 @@ import pay.tessaly.backoffice.reconcile.ReconciliationPart;
 import pay.tessaly.backoffice.search.SearchDuty;
 import pay.tessaly.backoffice.search.StoredRuns;
 import pay.tessaly.backoffice.verify.Verifier;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.connector.LogDuty;
@@ -142,7 +143,9 @@ record ShardDuties(
 
     @Override
     public OldWork finishOldWork(Leader leader) {
-        return isLedger() ? OldWork.NONE : new InheritedOutbox(site, leader, state.part(Orchestrator.class));
+        return isLedger() || state.level().atLeast(FeatureLevel.V0_4)
+                ? OldWork.NONE
+                : new InheritedOutbox(site, leader, state.part(Orchestrator.class));
     }
 
     private record BackOffice(RunDriver runs, Verifier verifier) implements LedgerDuties {

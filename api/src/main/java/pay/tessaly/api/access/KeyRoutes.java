@@ -100,8 +100,8 @@ public final class KeyRoutes {
         if (limits.hasAllowance() && !scope.takesAllowance()) {
             throw body.invalid(DAILY, "is only for the scopes support, finance, payouts and adjustments");
         }
-        if (!limits.equals(KeyLimits.NONE)) {
-            exchange.requireLevel(limits.hasAllowance() ? FeatureLevel.V0_7 : FeatureLevel.V0_5);
+        if (limits.hasAllowance()) {
+            exchange.requireLevel(FeatureLevel.V0_7);
         }
         return limits;
     }

@@ -99,7 +99,7 @@ final class LostPayments {
                 });
     }
 
-    /** Returns false if some are still being looked up. A leader of release 0.4 gives none. */
+    /** Returns false if some are still being looked up.  */
     private boolean readTerms(List<Break> page, Decoder answer) {
         boolean areKnown = true;
         int count = answer.remaining() > 0 ? answer.count() : 0;

@@ -87,8 +87,6 @@ public final class EventFeed implements FeedPager.Feed<Event> {
         }
         if (!EventTypes.BEFORE_0_7.containsAll(types)) {
             exchange.requireLevel(FeatureLevel.V0_7);
-        } else if (exchange.isRead() || !EventTypes.BEFORE_0_5.containsAll(types)) {
-            exchange.requireLevel(FeatureLevel.V0_5);
         }
         return types;
     }

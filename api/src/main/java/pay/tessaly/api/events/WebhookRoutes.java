@@ -20,7 +20,6 @@ import pay.tessaly.backoffice.events.EventQuery;
 import pay.tessaly.backoffice.events.EventTypes;
 import pay.tessaly.backoffice.events.Webhook;
 import pay.tessaly.backoffice.events.WebhookSuspension;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
@@ -55,10 +54,7 @@ public record WebhookRoutes(Seal seal) {
             new CardCheck(exchange).newlyChecked("id", id);
         }
         URI url = url(body);
-        if (url.getHost() == null) {
-            // An older node can't call a host such as one with an underscore.
-            exchange.requireLevel(FeatureLevel.V0_5);
-        }
+
         List<String> types = body.has("types")
                 ? EventFeed.requireKnown(exchange, body.texts("types"))
                 : EventFeed.allTypes(exchange);

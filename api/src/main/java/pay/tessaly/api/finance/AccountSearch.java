@@ -12,7 +12,6 @@ import pay.tessaly.api.Route;
 import pay.tessaly.api.Valid;
 import pay.tessaly.api.Views;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
@@ -83,7 +82,7 @@ public final class AccountSearch<T> {
     }
 
     private static void listPayouts(Exchange exchange) {
-        exchange.requireLevel(FeatureLevel.V0_5);
+
         Ledgers.askHome(exchange, FinanceQuery.Subject.RUN.of(exchange.id(3, "id")), answer -> {
             Run run = Run.read(answer);
             new AccountSearch<>(

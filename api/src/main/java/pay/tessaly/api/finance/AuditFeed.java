@@ -13,7 +13,6 @@ import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Target;
 import pay.tessaly.api.Times;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.money.part.AuditLog;
@@ -36,7 +35,7 @@ public final class AuditFeed {
     private AuditFeed() {}
 
     private static void read(Exchange exchange) {
-        exchange.requireLevel(FeatureLevel.V0_5);
+
         Target target = exchange.target();
         int limit = target.whole("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
         Span period = Times.period(target);

@@ -13,7 +13,6 @@ import pay.tessaly.api.Route;
 import pay.tessaly.api.Times;
 import pay.tessaly.api.Valid;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
@@ -84,7 +83,7 @@ public final class BalanceRoutes {
     }
 
     private static void sumShardsAt(int gateway, Exchange exchange, String currency, Consumer<Totals> then) {
-        exchange.requireLevel(FeatureLevel.V0_5);
+
         exchange.readAll(
                 ShardKinds.LEDGER, new Query.OfFinance(FinanceQuery.Subject.GATEWAY_CLEARING.of(currency)), answers -> {
                     Totals sum = Totals.ofAllAccounts();

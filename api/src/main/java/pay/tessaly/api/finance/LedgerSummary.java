@@ -16,7 +16,6 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Target;
 import pay.tessaly.api.Times;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
@@ -64,7 +63,7 @@ final class LedgerSummary {
     }
 
     void run() {
-        exchange.requireLevel(FeatureLevel.V0_5);
+
         List<Shard> ledgers = exchange.placement().shards(ShardKinds.LEDGER);
         PeriodClose.await(
                 exchange,
@@ -105,7 +104,7 @@ final class LedgerSummary {
     }
 
     private void sortOrShow(boolean closed) {
-        if (isSorting || founded() == 1 || !exchange.placement().featureLevel().atLeast(FeatureLevel.V0_6)) {
+        if (isSorting || founded() == 1) {
             show(closed);
             return;
         }

@@ -73,7 +73,7 @@ record StatementView(
                     .append(balanceRow(!query.newestFirst(), decimals));
         }
         lines().stream()
-                .filter(line -> !hasSigns() || concernsSeller(line.placed.entry()))
+                .filter(line -> concernsSeller(line.placed.entry()))
                 .forEach(line -> csv.append(row(line, decimals)));
         String next = next();
         if (next.isEmpty()) {
@@ -82,12 +82,7 @@ record StatementView(
         return Csv.page(csv, next);
     }
 
-    /** Release 0.4 gave every entry with its own amounts. While it may serve other pages of one file, so does this. */
-    private boolean hasSigns() {
-        return placement.featureLevel().atLeast(FeatureLevel.V0_5);
-    }
-
-    /** Likewise, release 0.6 has no column for it. */
+    /** Release 0.6 has no column for it, and during an upgrade may serve other pages of the same file. */
     private boolean hasReserve() {
         return placement.featureLevel().atLeast(FeatureLevel.V0_7);
     }
@@ -105,11 +100,9 @@ record StatementView(
     /** Amount, fee and tax are signed changes. The first less the others is what the entry adds to payable, pending and the reserve together. */
     private String row(Line line, int decimals) {
         Entry entry = line.placed.entry();
-        long fee = hasSigns() ? entry.changeOf(Account.FEES) : entry.split().fee();
-        long tax = hasSigns() ? entry.changeOf(Account.TAX) : entry.split().tax();
-        long gross = hasSigns()
-                ? entry.changeOf(PAYABLE) + entry.changeOf(PENDING) + entry.changeOf(Account.RESERVE) + fee + tax
-                : entry.split().amount();
+        long fee = entry.changeOf(Account.FEES);
+        long tax = entry.changeOf(Account.TAX);
+        long gross = entry.changeOf(PAYABLE) + entry.changeOf(PENDING) + entry.changeOf(Account.RESERVE) + fee + tax;
         Adjustment adjustment = entry.adjustment();
         return String.join(
                         ",",

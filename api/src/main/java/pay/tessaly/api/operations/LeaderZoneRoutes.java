@@ -9,7 +9,6 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.LeaderZones;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.engine.json.JsonBuffer;
@@ -30,7 +29,7 @@ final class LeaderZoneRoutes {
         List<String> wanted = new ArrayList<>(List.of(body.text("zone")));
         requireKnown(exchange, "zone", wanted);
         if (body.has(FALLBACKS) && !body.isEmptyList(FALLBACKS)) {
-            exchange.requireLevel(FeatureLevel.V0_5);
+
             wanted.addAll(body.texts(FALLBACKS));
             requireKnown(exchange, "each of " + FALLBACKS, wanted);
             if (Set.copyOf(wanted).size() < wanted.size()) {

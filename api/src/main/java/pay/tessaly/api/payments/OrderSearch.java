@@ -27,7 +27,6 @@ import pay.tessaly.backoffice.search.ShownQuery;
 import pay.tessaly.backoffice.search.Term;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.placement.Splits;
@@ -134,7 +133,7 @@ final class OrderSearch {
         inherited.removeIf(each -> each.heir() == heir);
         inherited.addAll(inheritedBy(parent).map(each -> each.passedTo(heir)).toList());
         // An operation has its place at whichever record names it, so its checkout is shown again rather than never.
-        if (isDated() && term.field() != Term.Field.OPERATION && reached.next != SearchQuery.FROM_THE_TOP) {
+        if (term.field() != Term.Field.OPERATION && reached.next != SearchQuery.FROM_THE_TOP) {
             inherited.add(new Inherited(heir, parent, reached.next, reached.asOf));
         }
     }
@@ -145,10 +144,6 @@ final class OrderSearch {
 
     private Stream<Inherited> inheritedBy(Source answered) {
         return inheritedBy(requireNonNull(answered.searched).shard());
-    }
-
-    private boolean isDated() {
-        return exchange.placement().featureLevel().atLeast(FeatureLevel.V0_6);
     }
 
     private boolean isList() {
@@ -198,8 +193,7 @@ final class OrderSearch {
     }
 
     private Encodable query(Source source) {
-        return PartTag.SEARCH.address(new SearchQuery(
-                term, source.next, share - source.hits.size(), isDated() ? source.asOf : SearchQuery.UNDATED));
+        return PartTag.SEARCH.address(new SearchQuery(term, source.next, share - source.hits.size(), source.asOf));
     }
 
     /** Shards answer at different times, so ids that changed hands meanwhile would be missing, or there twice. */

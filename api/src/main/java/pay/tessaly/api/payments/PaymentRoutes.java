@@ -20,8 +20,6 @@ import pay.tessaly.api.Valid;
 import pay.tessaly.api.Views;
 import pay.tessaly.backoffice.payouts.Allowances;
 import pay.tessaly.backoffice.payouts.FundsTicket;
-import pay.tessaly.backoffice.payouts.OtherHoldings;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -296,18 +294,11 @@ public final class PaymentRoutes {
             }
             var ticket = new FundsTicket(exchange.reactor(), shard, asked.currency(), asked.amount());
             ticket.read(asked, withFunds -> {
-                exchange.run(() -> write.accept(withFunds == null ? withoutFunds(asked, exchange) : withFunds));
+                // Without the other shards' holdings, the shard answers a repeat and refuses a new payout.
+                exchange.run(() -> write.accept(withFunds == null ? asked : withFunds));
                 ticket.leaveWhen(() -> withFunds == null || call.isWritten());
             });
         });
-    }
-
-    /** Without the other shards' holdings, a shard at V0_6 answers a repeat and refuses a new payout. An earlier one would guess. */
-    private static LedgerCommand.PayOut withoutFunds(LedgerCommand.PayOut asked, Exchange exchange) {
-        if (!exchange.placement().featureLevel().atLeast(FeatureLevel.V0_6)) {
-            throw Problem.unavailable(OtherHoldings.UNKNOWN);
-        }
-        return asked;
     }
 
     /** With the gateway that it prefers. The shard's leader may choose another. */

@@ -15,7 +15,6 @@ import pay.tessaly.api.Valid;
 import pay.tessaly.api.Views;
 import pay.tessaly.backoffice.search.Term;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
@@ -110,7 +109,7 @@ public final class SearchRoutes {
         if (operation == null || operation.isEmpty()) {
             throw Problem.invalid("gateway_operation", "is missing");
         }
-        exchange.requireLevel(FeatureLevel.V0_5);
+
         List<Shard> shards = exchange.placement().shards(ShardKinds.LEDGER);
         Map<String, Payout> found = new LinkedHashMap<>();
         Consumer<List<Decoder>> take = answers -> answers.forEach(

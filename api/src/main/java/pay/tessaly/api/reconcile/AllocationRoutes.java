@@ -13,7 +13,6 @@ import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Trait;
 import pay.tessaly.api.Scope;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
@@ -67,7 +66,7 @@ public final class AllocationRoutes {
         if (moved.amount() == 0) {
             throw Problem.invalid("fee, tax and platform_share", "must add up to at least 1");
         }
-        exchange.requireLevel(disputed == 0 ? FeatureLevel.V0_5 : FeatureLevel.V0_6);
+
         findChargeback(exchange, fact -> {
             var borne = new Borne(fact, sellerOf(fact, exchange));
             Movement chargeback = fact.movement();
@@ -105,7 +104,7 @@ public final class AllocationRoutes {
     }
 
     private static void read(Exchange exchange) {
-        exchange.requireLevel(FeatureLevel.V0_5);
+
         findChargeback(exchange, fact -> showOncePosted(exchange, new Borne(fact, sellerOf(fact, exchange)), POLLS));
     }
 
@@ -152,11 +151,11 @@ public final class AllocationRoutes {
         return exchange.placement().owner(ShardKinds.CHECKOUT, fact.checkout());
     }
 
-    /** So a balance that is read afterwards has the credit. A leader of release 0.5 doesn't say whether it is posted. */
+    /** So a balance that is read afterwards has the credit.  */
     private static void showOncePosted(Exchange exchange, Borne borne, int pollsLeft) {
         exchange.read(ownerOf(borne.fact, exchange), allocationOf(borne), answer -> {
             ChargebackAllocation saved = ChargebackAllocation.read(answer);
-            if (answer.remaining() == 0 || !answer.flag()) {
+            if (!answer.flag()) {
                 exchange.json(200, json -> view(saved, json));
             } else if (pollsLeft > 0) {
                 exchange.reactor().loop().schedule(POLL_MS, () -> showOncePosted(exchange, borne, pollsLeft - 1));

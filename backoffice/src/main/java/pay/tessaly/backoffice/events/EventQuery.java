@@ -9,7 +9,7 @@ import pay.tessaly.money.part.PartTag;
 
 /** What can be read of a shard's events. */
 public sealed interface EventQuery extends Encodable {
-    /** A node of release 0.4 knows only the form for {@link EventTypes#BEFORE_0_5}. */
+    /** The types of {@link EventTypes#BEFORE_0_5} have a short form, which release 0.6 sends too. */
     record From(long position, int limit, List<String> types) implements EventQuery {}
 
     /** Gives an {@link EventsEnd}. */

@@ -8,6 +8,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cli.local.Survival;
 import pay.tessaly.cli.remote.Remote;
 import pay.tessaly.cli.remote.Table;
@@ -118,11 +119,18 @@ public record ClusterReport(JsonNode json) {
         }
         new Survival(json).describe().ifPresent(line -> out.println(line + marginNow()));
         out.println(archive);
+        // Nodes before 0.7 name no level.
+        String level = json.path("feature_level").asString("");
+        if (level.isEmpty() || json.has("upgrade_awaits_gateways")) {
+            out.printf(
+                    "The upgrade isn't over. It ends once every member runs release %s.%n",
+                    FeatureLevel.LATEST.release());
+        }
         for (String gateway : texts(json.path("upgrade_awaits_gateways"))) {
             out.printf(
                     "The cluster stays at the feature level of %s until the gateway %s has stated its account at"
                             + " GET /v1/profile. `tpay gateways` shows what is wrong with it.%n",
-                    json.path("feature_level").asString(), gateway);
+                    level, gateway);
         }
         printSome(nodes().flatMap(ClusterReport::failingChecks).toList(), out);
         List<JsonNode> notable = shards().filter(shard -> !isWhole(shard) || isChanging(shard))

@@ -55,7 +55,8 @@ class ClusterReportTest {
 
         report.print(new PrintStream(printed, true, UTF_8), "");
 
-        assertThat(printed.toString(UTF_8)).contains("stays at the feature level of 0.6 until the gateway b has");
+        assertThat(printed.toString(UTF_8))
+                .contains("The upgrade isn't over", "stays at the feature level of 0.6 until the gateway b has");
         assertThat(report.failsGraveCheck()).isTrue();
     }
 

@@ -9,7 +9,6 @@ import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Dismissal;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Member;
@@ -94,7 +93,7 @@ final class DirectoryLocator {
 
     void receive(Placement listed, String from, Gossip.Whereabouts news) {
         Member member = listed.member(news.node());
-        if (member != null && listed.featureLevel().atLeast(FeatureLevel.V0_6)) {
+        if (member != null) {
             if (member.address().equals(from)) {
                 yieldIfReplaced(listed, news.node());
                 claims.computeIfPresent(news.node(), (_, claim) -> claim.lapsed());

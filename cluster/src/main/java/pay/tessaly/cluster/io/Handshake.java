@@ -45,9 +45,7 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
     private static final SecureRandom RANDOM = new SecureRandom();
     private static final AtomicLong LOGGED_SECOND = new AtomicLong();
     private static final long TIMEOUT_S = 10;
-    private static final String BELOW_FLOOR =
-            "it is too old: this release can join only a cluster whose nodes all run release %1$s or later. Stop all nodes and start them with this release, or upgrade them all to %1$s first"
-                    .formatted(FeatureLevel.FLOOR.release());
+    private static final String STOP_ALL = "Stop all nodes, and start them with this release";
 
     private final SecretKeySpec secret;
     private final Identity own;
@@ -124,11 +122,14 @@ final class Handshake extends SimpleChannelInboundHandler<ByteBuf> {
         if (theyRequire > FeatureLevel.LATEST.number()) {
             throw new MalformedException("its cluster needs a later release than this node's; upgrade this node");
         }
-        // While the cluster is below the floor, a node of that release may still be passing our messages on to an older
-        // one.
-        if (theySupport < FeatureLevel.FLOOR.number()
-                || Math.max(theyRequire, required.number()) < FeatureLevel.FLOOR.number()) {
-            throw new MalformedException(BELOW_FLOOR);
+        String floor = FeatureLevel.FLOOR.release();
+        if (theySupport < FeatureLevel.FLOOR.number()) {
+            throw new MalformedException("it runs release %s, and this release needs peers of %s or later. %s"
+                    .formatted(FeatureLevel.of(theySupport).release(), floor, STOP_ALL));
+        }
+        // Such a node still talks to older ones, and would pass them log entries that they can't read.
+        if (Math.max(theyRequire, required.number()) < FeatureLevel.FLOOR.number()) {
+            throw new MalformedException("its cluster hasn't reached feature level %s. %s".formatted(floor, STOP_ALL));
         }
         if (theySupport < required.number()) {
             throw new MalformedException(

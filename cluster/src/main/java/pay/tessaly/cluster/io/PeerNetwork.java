@@ -252,9 +252,7 @@ public final class PeerNetwork implements Network {
                     channel.close();
                     IntStream.range(0, loops.size())
                             .forEach(loop -> loops.get(loop).execute(() -> keepOnly(holder, loop, address)));
-                    if (holder.address().equals(address)
-                            && !holder.equals(accepted.peer)
-                            && requiredLevel.get().atLeast(FeatureLevel.V0_6)) {
+                    if (holder.address().equals(address) && !holder.equals(accepted.peer)) {
                         sharing.noteShared(address);
                         accepted.channel.writeAndFlush(Unpooled.copyInt(0));
                     }

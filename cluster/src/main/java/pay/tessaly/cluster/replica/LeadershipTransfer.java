@@ -7,7 +7,6 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.raft.Consensus;
@@ -72,7 +71,6 @@ final class LeadershipTransfer {
 
     void offerIfInTouch(PeerLink peers, int unwilling) {
         if (reactor.view().liveLeader(shardId) == unwilling
-                && reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_6)
                 && reactor.view().settings().wasHeardByMostAfter(reactor.loop().nowMs() - IN_TOUCH_MS)) {
             peers.send(unwilling, PeerLink.Kind.IN_TOUCH, _ -> {});
         }

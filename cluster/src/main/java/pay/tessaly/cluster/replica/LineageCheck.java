@@ -223,7 +223,6 @@ public final class LineageCheck {
     private void showAllIfWaiting() {
         boolean isDue = loop.nowMs() - shownAllMs >= SHOW_ALL_EVERY_MS
                 && !unansweredPeers.isEmpty()
-                && view.placement().featureLevel().atLeast(FeatureLevel.V0_6)
                 && view.replicas().values().stream()
                         .anyMatch(each -> each.state() == ReplicaStatus.State.WAITING_FOR_PEERS);
         if (isDue) {

@@ -29,7 +29,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Network;
 
 /** What a stranger at the port between nodes can cost a node. */
@@ -139,7 +138,7 @@ class PeerNetworkTest {
         PeerNetwork fresh = new PeerNetwork(List.of(group.next()), address, "secret", null);
         AtomicBoolean oldHeard = new AtomicBoolean();
         AtomicBoolean freshHeard = new AtomicBoolean();
-        listener.require(() -> FeatureLevel.V0_6);
+
         Channel oldPort = old.listen(group, at, (_, _) -> oldHeard.set(true));
         keepSending(listener, address);
         keepSending(old, "127.0.0.1:" + port);
@@ -169,10 +168,10 @@ class PeerNetworkTest {
     @Test
     void aPacketInTheSameReadAsTheProofArrives() throws Exception {
         try (Socket peer = connect()) {
-            peer.getOutputStream().write(frames(greeting(3, 3)));
+            peer.getOutputStream().write(frames(greeting(5, 5)));
             DataInputStream in = new DataInputStream(peer.getInputStream());
             Decoder greeting = new Decoder(in.readNBytes(in.readInt()));
-            assertThat(greeting.number()).isEqualTo(3);
+            assertThat(greeting.number()).isEqualTo(5);
             Mac mac = Mac.getInstance("HmacSHA256");
             mac.init(new SecretKeySpec("secret".getBytes(UTF_8), "HmacSHA256"));
             byte[] proof = mac.doFinal(
@@ -186,9 +185,9 @@ class PeerNetworkTest {
         }
     }
 
-    /** The last two run 0.4, in a cluster that hasn't finished its upgrade to that. */
+    /** The last two run 0.6, in a cluster that hasn't finished its upgrade to that. */
     @ParameterizedTest
-    @CsvSource({"1, 1", "1, 2", "2, 2", "1, 3", "2, 3"})
+    @CsvSource({"1, 1", "1, 2", "2, 2", "2, 3", "3, 3", "3, 4", "4, 4", "3, 5", "4, 5"})
     void aPeerBelowTheFloorGetsNoProof(int requires, int supports) throws IOException {
         try (Socket peer = connect()) {
             peer.getOutputStream().write(frames(greeting(requires, supports)));

@@ -12,7 +12,6 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.gather.ScatterGather;
 import pay.tessaly.cluster.gather.Topic;
 import pay.tessaly.cluster.host.Loop;
@@ -145,15 +144,12 @@ public final class Budgets implements Topic<CallCounts> {
         }
     }
 
-    /** A node of 0.4 ignores a topic that it doesn't know, so it counts as absent, and the rest needn't wait for the feature level. */
     private List<String> members() {
         return view.newest().members().stream().map(Member::name).toList();
     }
 
-    /** Before the upgrade has ended, an absent node may well be sending, at a rate of its own. */
     private boolean areMost(int nodes) {
-        int all = members().size();
-        return view.placement().featureLevel().atLeast(FeatureLevel.V0_5) ? 2 * nodes > all : nodes >= all;
+        return 2 * nodes > members().size();
     }
 
     @Override

@@ -4,7 +4,6 @@ import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 
 /** What a backup asks of a shard's leader. */
@@ -23,9 +22,7 @@ public record BarrierQuery(Step step, long id, int from) implements Encodable {
 
     public static BarrierQuery bookmark(Placement placement, long cutAgeMs) {
         return new BarrierQuery(
-                Step.BOOKMARK,
-                placement.featureLevel().atLeast(FeatureLevel.V0_6) ? cutAgeMs : 0,
-                placement.workingShards().size());
+                Step.BOOKMARK, cutAgeMs, placement.workingShards().size());
     }
 
     /** Whether this begins a backup that would lack a shard. A split ends a hold, so no later step needs to ask. */

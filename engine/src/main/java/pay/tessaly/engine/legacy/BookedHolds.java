@@ -5,7 +5,6 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
@@ -39,13 +38,9 @@ public final class BookedHolds {
         shards = placement.shards(ShardKinds.CHECKOUT).iterator();
     }
 
-    /** Like {@link JournalCaptures#find}. Nodes of release 0.4 can't be asked, so beside them it finds none. */
+    /** Like {@link JournalCaptures#find}.  */
     static void find(Reactor reactor, int place, Consumer<Optional<BookedOperation>> then, Runnable failed) {
-        if (reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_5)) {
-            new BookedHolds(reactor, place, then, failed).askNextShard();
-        } else {
-            then.accept(Optional.empty());
-        }
+        new BookedHolds(reactor, place, then, failed).askNextShard();
     }
 
     private void askNextShard() {
@@ -82,7 +77,7 @@ public final class BookedHolds {
     }
 
     private void read(int shard, Encodable query, Consumer<Decoder> taker) {
-        reactor.router().read(shard, AnyPast.of(placement, query), 0, answer -> {
+        reactor.router().read(shard, AnyPast.of(query), 0, answer -> {
             if (answer instanceof Answer.Ok ok) {
                 taker.accept(Reply.valueOf(ok.body()));
             } else {

@@ -46,8 +46,7 @@ public record JournalCaptures(Reactor reactor, int gateways) {
         }
 
         void read(int ledger, long position) {
-            var query =
-                    AnyPast.of(reactor.view().placement(), new Query.JournalBetween(period, position, PAGE_ENTRIES));
+            var query = AnyPast.of(new Query.JournalBetween(period, position, PAGE_ENTRIES));
             reactor.router().read(ledgers.get(ledger).id(), query, 0, answer -> {
                 if (answer instanceof Answer.Ok ok) {
                     take(JournalPage.read(Reply.valueOf(ok.body())), ledger);

@@ -64,9 +64,7 @@ public final class Readings implements Encodable {
         if (!level.atLeast(FeatureLevel.V0_7)) {
             values.keySet().removeIf(metric -> metric.compareTo(Metric.CHECKOUT_DURATION) > 0);
         }
-        if (!level.atLeast(FeatureLevel.V0_5)) {
-            values.keySet().removeIf(metric -> metric.compareTo(Metric.WEBHOOK_LAG) > 0);
-        }
+
         return this;
     }
 

@@ -10,7 +10,7 @@ import pay.tessaly.base.FeatureLevel;
 class ReadingsTest {
     /** Metrics are sent by their number. If one is added before a release's last, the two releases misread each other in an upgrade. */
     @ParameterizedTest
-    @CsvSource({"V0_4, WEBHOOK_LAG, 40", "V0_6, CHECKOUT_DURATION, 47"})
+    @CsvSource("V0_6, CHECKOUT_DURATION, 47")
     void anEarlierReleaseIsSentItsOwnMetricsUnderItsOwnNumbers(FeatureLevel level, Metric last, int count) {
         Readings readings = new Readings();
         Metric.ALL.forEach(metric -> readings.add(metric, 1));

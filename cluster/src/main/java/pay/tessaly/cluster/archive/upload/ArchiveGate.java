@@ -5,7 +5,6 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encodable;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.ArchiveMove;
 import pay.tessaly.cluster.placement.ArchiveSetting.Stage;
@@ -305,9 +304,7 @@ public final class ArchiveGate implements Gate {
             return false;
         }
         long sinceMs = Math.max(cutMs, uplink.cuts.cutMs());
-        return loop.nowMs() - sinceMs > MAX_CUT_AGE_MS
-                && !uplink.excusesCutOf(sinceMs, loop.nowMs())
-                && reactor.view().newest().featureLevel().atLeast(FeatureLevel.V0_6);
+        return loop.nowMs() - sinceMs > MAX_CUT_AGE_MS && !uplink.excusesCutOf(sinceMs, loop.nowMs());
     }
 
     @Override

@@ -30,6 +30,19 @@ public final class Upgrade implements Scenario {
         }
     }
 
+    /** Upgrades now: a node at a time, where the old release allows that. */
+    public static void inTurns(World world, Runnable afterEach) {
+        boolean rolls = world.placement().orElseThrow().featureLevel().atLeast(FeatureLevel.FLOOR);
+        List<List<Machine>> turns =
+                rolls ? world.machines().stream().map(List::of).toList() : List.of(world.machines());
+        for (List<Machine> together : turns) {
+            together.forEach(Machine::kill);
+            together.forEach(Machine::upgrade);
+            together.forEach(Machine::start);
+            afterEach.run();
+        }
+    }
+
     private void stopAndStart() {
         List<Machine> running = world.machines().stream().filter(Machine::isUp).toList();
         old.clear();

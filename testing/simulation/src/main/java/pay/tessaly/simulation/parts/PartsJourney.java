@@ -5,6 +5,7 @@ import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.simulation.backup.QuickRestore;
+import pay.tessaly.simulation.fault.Upgrade;
 import pay.tessaly.simulation.scale.Rest;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
@@ -41,10 +42,7 @@ public final class PartsJourney implements Scenario {
         journey.trade();
         journey.splitInto(2);
         journey.trade();
-        world.machines().forEach(machine -> {
-            machine.upgrade();
-            journey.restart(machine);
-        });
+        Upgrade.inTurns(world, () -> journey.await(world::isReady, "the upgrade"));
         journey.restartFromFullImages();
         journey.moveAllFrom(world.anyMachine());
         journey.splitInto(4);

@@ -5,11 +5,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.http.Response;
+import pay.tessaly.simulation.fault.Upgrade;
 import pay.tessaly.simulation.record.Resource;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
@@ -67,7 +67,7 @@ public final class ExpiringHolds implements Scenario {
         awaitAnswers();
         switchOffUntil(wallMs() + DAY_MS);
         newer = place("b", (int) time.between(100, 1100));
-        upgrade();
+        Upgrade.inTurns(world, this::awaitReady);
         expectParked(newer.size()
                 + older.stream()
                         .filter(hold -> !hold.mayBeCaptured && !hold.mayBeCanceled)
@@ -79,19 +79,6 @@ public final class ExpiringHolds implements Scenario {
         time.repeat(50, world::isFaulty, () -> release(time.any(older), ""));
         for (int racing = 0; racing < 50; racing++) {
             release(time.any(older), "");
-        }
-    }
-
-    /** A node at a time, where the old release allows that. */
-    private void upgrade() {
-        boolean rolls = world.placement().orElseThrow().featureLevel().atLeast(FeatureLevel.FLOOR);
-        List<List<Machine>> turns =
-                rolls ? world.machines().stream().map(List::of).toList() : List.of(world.machines());
-        for (List<Machine> together : turns) {
-            together.forEach(Machine::kill);
-            together.forEach(Machine::upgrade);
-            together.forEach(Machine::start);
-            awaitReady();
         }
     }
 

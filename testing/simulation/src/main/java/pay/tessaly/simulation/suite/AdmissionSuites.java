@@ -3,7 +3,6 @@ package pay.tessaly.simulation.suite;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.admission.Contention;
 import pay.tessaly.simulation.admission.Flood;
 import pay.tessaly.simulation.admission.LongOutage;
@@ -27,7 +26,6 @@ public final class AdmissionSuites {
                 listed("stray-refusals", Contention::strayRefusals, 3),
                 listed("pending-payouts", Contention::pendingPayouts, 2),
                 listed("brownout", Contention::brownout, 2),
-                listed("brownout-before-upgrade", Contention::brownout, 1, FeatureLevel.V0_4),
                 listed("lost-owner", Contention::lostOwner, 2),
                 listed("declared-rate", Contention::declaredRate, 2),
                 new Suites.Listed(
@@ -41,10 +39,6 @@ public final class AdmissionSuites {
     }
 
     private static Suites.Listed listed(String name, Consumer<Contention> story, int quickSeeds) {
-        return listed(name, story, quickSeeds, FeatureLevel.LATEST);
-    }
-
-    private static Suites.Listed listed(String name, Consumer<Contention> story, int quickSeeds, FeatureLevel level) {
         return new Suites.Listed(
                 new Suite(
                         name,
@@ -54,8 +48,7 @@ public final class AdmissionSuites {
                             public void inspect() {
                                 story.accept(new Contention(world));
                             }
-                        }),
-                        level),
+                        })),
                 quickSeeds);
     }
 

@@ -35,6 +35,13 @@ final class CartSuites {
                         new Suite("carts-splits", Shape::small, world -> carts(world, Splitter.atRandom(world))), 3),
                 new Suites.Listed(
                         new Suite(
+                                "carts-upgrade-0.6",
+                                Shape::small,
+                                world -> carts(world, new Upgrade(world)),
+                                FeatureLevel.V0_6),
+                        2),
+                new Suites.Listed(
+                        new Suite(
                                 "carts-upgrade",
                                 Shape::small,
                                 world -> carts(world, new Upgrade(world)),

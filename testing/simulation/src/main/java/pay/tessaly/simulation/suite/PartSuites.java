@@ -11,16 +11,20 @@ final class PartSuites {
     private PartSuites() {}
 
     static Stream<Suites.Listed> all() {
-        return Stream.of(new Suites.Listed(
+        return Stream.of(journey("parts", FeatureLevel.FLOOR, 4), journey("parts-0.4", FeatureLevel.V0_4, 2));
+    }
+
+    private static Suites.Listed journey(String name, FeatureLevel from, int seeds) {
+        return new Suites.Listed(
                 new Suite(
-                        "parts",
+                        name,
                         time -> Shape.small(time)
                                 .withNodes(3, 0)
                                 .withShards(1, 1)
                                 .withLogSegmentBytes(2000)
                                 .withFaultyMs(1),
                         world -> List.of(PartsJourney.play(world)),
-                        FeatureLevel.FLOOR),
-                4));
+                        from),
+                seeds);
     }
 }

@@ -24,6 +24,13 @@ final class PendingSuites {
                 new Suites.Listed(new Suite("pending", PendingSuites::shape, world -> scenarios(world)), 12),
                 new Suites.Listed(
                         new Suite(
+                                "pending-upgrade-0.6",
+                                PendingSuites::shape,
+                                world -> scenarios(world, new Upgrade(world)),
+                                FeatureLevel.V0_6),
+                        4),
+                new Suites.Listed(
+                        new Suite(
                                 "pending-upgrade",
                                 PendingSuites::shape,
                                 world -> scenarios(world, new Upgrade(world)),

@@ -48,20 +48,9 @@ final class SplitSuites {
                         3),
                 new Listed(new Suite("split-books", SplitSuites::booksShape, SplitSuites::books), 2),
                 new Listed(new Suite("split-open-rows", SplitSuites::openRowsShape, SplitSuites::openRows), 2),
-                new Listed(
-                        new Suite(
-                                "split-upgrade",
-                                SplitSuites::booksShape,
-                                world -> books(world, new Upgrade(world)),
-                                FeatureLevel.V0_4),
-                        1),
-                new Listed(
-                        new Suite(
-                                "split-upgrade-0.3",
-                                SplitSuites::booksShape,
-                                world -> books(world, new Upgrade(world)),
-                                FeatureLevel.V0_3),
-                        1),
+                upgrade("split-upgrade-0.6", FeatureLevel.V0_6),
+                upgrade("split-upgrade", FeatureLevel.V0_4),
+                upgrade("split-upgrade-0.3", FeatureLevel.V0_3),
                 new Listed(
                         new Suite(
                                 "split-holds", time -> oneShard(time).withLogSegmentBytes(20_000), SplitSuites::holds),
@@ -183,5 +172,9 @@ final class SplitSuites {
                 new Faults(world),
                 new Fence(world),
                 new ReplicasAgree(world));
+    }
+
+    private static Listed upgrade(String name, FeatureLevel from) {
+        return new Listed(new Suite(name, SplitSuites::booksShape, world -> books(world, new Upgrade(world)), from), 1);
     }
 }

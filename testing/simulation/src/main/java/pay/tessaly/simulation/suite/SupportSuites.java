@@ -22,6 +22,13 @@ final class SupportSuites {
                 new Suites.Listed(new Suite("support", Shape::small, SupportSuites::desk), 12),
                 new Suites.Listed(
                         new Suite(
+                                "support-upgrade-0.6",
+                                Shape::small,
+                                world -> desk(world, new Upgrade(world)),
+                                FeatureLevel.V0_6),
+                        6),
+                new Suites.Listed(
+                        new Suite(
                                 "support-upgrade",
                                 Shape::small,
                                 world -> desk(world, new Upgrade(world)),

@@ -37,7 +37,7 @@ class ManyNodesBudgetTest implements Loop {
     private final Timeline time = new Timeline(1, null);
     private final List<ScatterGather> trees = new ArrayList<>();
     private final List<GatewayBudget> budgets = new ArrayList<>();
-    private FeatureLevel level = FeatureLevel.LATEST;
+
     private int owner;
     private int firstDead;
     private int dead;
@@ -61,18 +61,6 @@ class ManyNodesBudgetTest implements Loop {
     @Test
     void aGatewayIsSharedByMoreNodesThanItTakesCallsASecond() {
         expectSharing(1000, 100, false);
-    }
-
-    /** The nodes of 0.4 take no orders here. They ignore the owner, and so hide those below them in its tree. */
-    @ParameterizedTest
-    @CsvSource({"12, 0", "30, 0", "30, 1", "60, 40"})
-    void fewCallsAreRefusedBeforeTheUpgrade(int nodes, int oldNodes) {
-        level = FeatureLevel.V0_4;
-        dead = oldNodes;
-        overload(nodes, 100, false);
-        sell(150, 15_000);
-
-        expectShared(100);
     }
 
     private void overload(int nodes, int perS, boolean isDeclared) {
@@ -121,7 +109,12 @@ class ManyNodesBudgetTest implements Loop {
                 .toList();
         View view = new View();
         view.adopt(new Placement(
-                1, 1, true, members, List.of(), ClusterLevel.at(level).addTo(Map.of())));
+                1,
+                1,
+                true,
+                members,
+                List.of(),
+                ClusterLevel.at(FeatureLevel.LATEST).addTo(Map.of())));
         Lease declared = Lease.declared(isDeclared ? perS : 0, 0, 0, nodes);
         for (Member member : members) {
             String name = member.name();

@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.simulation.fault.Upgrade;
 
 /** A small cluster with a spare gateway, which a test calls once for each answer. A call is a method, a target and perhaps a body. */
 final class ApiWorld {
@@ -77,11 +78,7 @@ final class ApiWorld {
     }
 
     void upgrade() {
-        for (Machine machine : world.machines()) {
-            machine.kill();
-            machine.upgrade();
-            machine.start();
-        }
+        Upgrade.inTurns(world, () -> {});
         time.passMs(20_000);
         assertThat(world.placement().orElseThrow().featureLevel()).isEqualTo(FeatureLevel.LATEST);
     }

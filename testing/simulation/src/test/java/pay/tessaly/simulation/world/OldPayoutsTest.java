@@ -50,12 +50,11 @@ class OldPayoutsTest {
     }
 
     @Test
-    void aStatementHasTheOldSignsUntilTheUpgradeIsOver() {
+    void aStatementSignsTheEntriesFromBeforeTheUpgrade() {
         api.takes(ApiWorld.order("c", 900, "'payment_method':'t'"));
         pay("p");
         String statement = "GET /v1/sellers/s/statement?currency=USD&format=csv";
 
-        assertThat(api.takes(statement).body().asString()).contains("USD,1,0,0,-1,");
         api.upgrade();
         assertThat(api.takes(statement).body().asString()).contains("USD,-1,0,0,-1,");
     }

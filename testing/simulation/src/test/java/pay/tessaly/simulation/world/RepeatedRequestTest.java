@@ -90,18 +90,6 @@ class RepeatedRequestTest {
     }
 
     @Test
-    void aRuleThatAnOlderNodeMayLackRefusesNothingForGood() {
-        World world = foundedAt(FeatureLevel.V0_3);
-        List<Reply> replies = new ArrayList<>();
-
-        world.client().call("PUT", "/v1/checkouts/c", ORDER.formatted("USD", "card:4242424242424242"), replies::add);
-        time.passMs(3000);
-
-        assertThat(replies).extracting(Reply::status).containsExactly(503);
-        assertThat(world.client().await("GET", "/v1/checkouts/c", "").status()).isEqualTo(404);
-    }
-
-    @Test
     void whatTheLastReleaseTookIsTakenUntilTheUpgradeEndsAndItsSellerForGood() {
         ApiWorld api = new ApiWorld(3, FeatureLevel.V0_5);
         String order = ApiWorld.order("ID", 9, "'payment_method':'t'").replace("'s'", "'4111111111111111'");
