@@ -7,3 +7,6 @@ plant collision-ends-look-up colliding-ids store/IndexRun 'entries[at] > hash' '
 plant collision-replaces-key colliding-ids store/RecentKeys 'recordAt(at, key, hash, records) == null' 'slots[at] != hash'
 plant index-forgets-before-it-has colliding-ids store/History 'earlier = keys;' ''
 plant cold-id-waits-for-ever cold-ids store/PageWaits '>= PATIENCE_MS' '>= Long.MAX_VALUE'
+
+# A peer's index is cut at this replica's checkpoint.
+plant index-keeps-only-newest cache-stories store/RecentKeys 'superseded.addElements(superseded.size(), slots, at, 2);' ''

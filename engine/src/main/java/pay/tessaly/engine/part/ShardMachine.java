@@ -71,9 +71,10 @@ public final class ShardMachine implements StateMachine {
         state.load(image);
     }
 
+    /** The cluster's level may rise before this replica has applied the shard's. Until then its commands may not bring what they read. */
     @Override
     public ShardHistory.@Nullable Evictable evictable() {
-        return evictable.apply(state);
+        return state.level().atLeast(FeatureLevel.V0_7) ? evictable.apply(state) : null;
     }
 
     @Override

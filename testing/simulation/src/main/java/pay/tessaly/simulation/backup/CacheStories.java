@@ -32,6 +32,7 @@ public final class CacheStories implements Scenario {
             CacheStories::oldCopyStaysUntilTheNewOneIsWhole,
             CacheStories::unstoredSegmentsOutliveRebuilds,
             CacheStories::allIndexesAreLost,
+            CacheStories::indexIsLostAmidRefunds,
             CacheStories::secondBackupFetchesNothing,
             CacheStories::outlinesLetEndedHoldsGo);
 
@@ -190,6 +191,30 @@ public final class CacheStories implements Scenario {
         Violation.unless(
                 world.machines().stream().noneMatch(machine -> outlinesHave(machine, orders.anyId())),
                 "the outlines keep their keys");
+    }
+
+    /** An order's first record is before the node's checkpoint and its refund after it, so the peer's index has the key on both sides. */
+    private void indexIsLostAmidRefunds() {
+        evictAll();
+        for (Machine machine : world.machines()) {
+            sellAndRefundLater(machine.name() + "-order-");
+            loseIndex(machine);
+            orders.sellNew(200);
+            machine.start();
+            awaitState(machine, ReplicaStatus.State.CURRENT);
+        }
+        orders.useAll();
+    }
+
+    private void sellAndRefundLater(String prefix) {
+        int lag = 10;
+        for (int number = 0; number < 60; number++) {
+            orders.hold(prefix + number);
+            orders.capture(prefix + number);
+            if (number >= lag) {
+                orders.askRefund(prefix + (number - lag));
+            }
+        }
     }
 
     private void loseIndex(Machine machine) {

@@ -1,0 +1,22 @@
+# cut-index-loses-rewritten-keys
+
+**Found by** a model-run test that damaged a node's files under load, with a disk budget. **Fixed** before any release had it.
+
+**How it showed.** A node lost its index, took a peer's, and halted while it replayed its log, since a leg's balance seemed not to exist.
+Where nothing throws, the replica would have gone on with another state than its peers'. A rebuilt replica could meet the same.
+
+**Cause.** A peer's index goes further than this replica's checkpoint, so the copy is cut there. But a run held only each key's newest record between two of the peer's checkpoints.
+A key that was written on both sides of the cut lost its only entry, and then looked new, or as it had been earlier.
+
+**Why the tests missed it.** The unit test of the cut and the simulation's story both wrote each key once.
+
+| Option | Outcome |
+| --- | --- |
+| Never cut, and index the last stretch from the history | Merged runs can start at the history's first byte, so this could fetch every evicted segment |
+| Leave all of a key's entries in the table of recent keys | A busy key would make its neighbours' look-ups quadratic |
+| **Keep the superseded entries in a list beside the table** | Each costs 16 bytes, as it already did in an index that is built from the history |
+
+Runs that 0.6.0 wrote still lack those entries. No cut falls within them: it is at a fresh snapshot, or at a checkpoint after which keys left the outlines.
+That second case rested on the cluster's level, which may rise before a lagging replica has applied its shard's. A replica now outlines nothing until it has.
+
+**Tests.** `KeyIndexTest.aPeersIndexThatIsCutBetweenTwoRecordsOfAKeyFindsTheEarlier`, and the story `indexIsLostAmidRefunds` in `cache-stories`, which finds the planted bug `index-keeps-only-newest`.
