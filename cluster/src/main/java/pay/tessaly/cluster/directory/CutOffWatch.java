@@ -80,8 +80,10 @@ final class CutOffWatch {
     }
 
     private void suspect(long askedMs, long waitedMs, long silentMs) {
+        // A cut in the middle of a round lets a few answers through. They soon say nothing of who is still in reach.
+        long sinceMs = Math.max(askedMs, loop.nowMs() - Contacts.SILENCE_MS);
         List<String> silent = sample.get().stream()
-                .filter(peer -> contacts.answeredMs(peer) < askedMs)
+                .filter(peer -> contacts.answeredMs(peer) < sinceMs)
                 .toList();
         if (waitedMs >= UNANSWERED_MS && silentMs >= Contacts.SILENCE_MS && haveEnoughBeenAsked(silent)) {
             LOG.warn("this node can't reach most of the others, and refuses requests until it does");

@@ -105,7 +105,12 @@ public final class SlownessChecks {
     /** @param peers those of a fair sample that have lately answered */
     public void update(List<Peer> peers) {
         List<Delays> delays = peers.stream().map(Peer::delays).toList();
-        disk.update(diskProbe.takeMs(), delays.stream().mapToLong(Delays::diskMs));
+        long writeMs = diskProbe.takeMs();
+        disk.update(writeMs, delays.stream().mapToLong(Delays::diskMs));
+        if (!disk.isWithinLimit(writeMs)) {
+            // On an idle log one slow write would stand for the next readings too, and cost a sound node its leaders.
+            diskProbe.probeIfIdle(BUSY_MS);
+        }
         isPeersDiskSlow = delays.stream().anyMatch(peer -> !disk.isWithinLimit(peer.diskMs()));
         if (isPeersDiskSlow) {
             probeClosely();
