@@ -58,3 +58,5 @@ plant tenure-in-hand-over elections replica/Voter 'endBatcher(successor);' ''
 # Hand-overs under load.
 plant drain-starved busy-drain replica/LeadershipTransfer 'Consensus.ENTRIES_AN_APPEND' 'Consensus.MAX_LAG_ENTRIES' 'MAX_LAPSE_MS = 1000' 'MAX_LAPSE_MS = -1'
 plant return-starved busy-return replica/LeadershipTransfer 'Consensus.ENTRIES_AN_APPEND' 'Consensus.MAX_LAG_ENTRIES' 'MAX_LAPSE_MS = 1000' 'MAX_LAPSE_MS = -1'
+plant move-sheds-doubt moved-old-disks:1 replica/ContinuityWatch 'lastHost.wasAssured() && ' ''
+plant doubter-hands-over-assured moved-old-disks:1 replica/Voter 'mayTell && continuity.isAssured()' mayTell

@@ -2,6 +2,7 @@ package pay.tessaly.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.cluster.placement.Shard;
@@ -42,6 +43,17 @@ class SlowNodeTest {
                 .isTrue();
 
         assertThat(time.passUntil(() -> !leader.leads(Shard.DIRECTORY_ID), 400)).isTrue();
+    }
+
+    @Test
+    void twoSlowWritesOfAnIdleLogCostNoLeaders() {
+        Machine machine = world.machine("n0");
+        AtomicInteger slowSyncsLeft = new AtomicInteger(2);
+        machine.disk().chargeForSyncs(_ -> slowSyncsLeft.getAndDecrement() > 0 ? 100_000 : 0);
+
+        assertThat(time.passUntil(machine.node().view().health()::isImpaired, 10_000))
+                .isFalse();
+        assertThat(slowSyncsLeft).hasNegativeValue();
     }
 
     @Test

@@ -21,6 +21,7 @@ import pay.tessaly.simulation.script.Absences;
 import pay.tessaly.simulation.script.CloseCalls;
 import pay.tessaly.simulation.script.CopiedFolders;
 import pay.tessaly.simulation.script.CutMoves;
+import pay.tessaly.simulation.script.MovedOldDisks;
 import pay.tessaly.simulation.script.OldDisks;
 import pay.tessaly.simulation.split.SplitInALease;
 import pay.tessaly.simulation.suite.Suites.Listed;
@@ -105,6 +106,12 @@ public final class ConsensusSuites {
                         new Suite(
                                 "old-disks", time -> oneShard(threeNodes(time)), world -> List.of(new OldDisks(world))),
                         10),
+                new Listed(
+                        new Suite(
+                                "moved-old-disks",
+                                time -> oneShard(threeNodes(time)),
+                                world -> List.of(new MovedOldDisks(world))),
+                        3),
                 new Listed(
                         new Suite(
                                 "five-old-disks",
