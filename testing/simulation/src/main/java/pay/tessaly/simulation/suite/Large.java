@@ -4,6 +4,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Message;
 import pay.tessaly.simulation.scale.ClusterWideReads;
@@ -31,9 +32,14 @@ public final class Large {
 
     private Large() {}
 
+    /** Among so many nodes some sync is always under way. Were they nested, a few sound disks would always pass for slow. */
     public static Suite suite(int nodes) {
         return new Suite(
-                "nodes-" + nodes, _ -> new Shape(nodes, ZONES, 1, 0, 0, 1 << 20, 86_400_000, 15_000), Large::scenarios);
+                "nodes-" + nodes,
+                _ -> new Shape(nodes, ZONES, 1, 0, 0, 1 << 20, 86_400_000, 15_000),
+                Large::scenarios,
+                FeatureLevel.LATEST,
+                world -> world.time().keepSyncsApart());
     }
 
     private static List<Scenario> scenarios(World world) {
