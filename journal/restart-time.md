@@ -71,8 +71,8 @@ These ran after the changes above, from 61000001, 61001001 and 61003001. No seed
 | --- | --- | --- |
 | `close-calls`, `copies`, `five-copies` | 2,000 each | None |
 | `raft-close-calls` | 2,000 | Two, whose script cut the leader off before it had written its entry. With that mended, none of 2,000 |
-| `cut-off` | 2,000 | 61003542: a client got its 504 after 1,001 ms, where the limit is a second. It isn't fixed |
-| `dead-gateway` | 2,000 | 61003754: a node gave its leaders up for `slow_disk`, at 27 ms against 2, and the check blames the feed for any such thing. It isn't fixed |
+| `cut-off` | 2,000 | 61003542: a client got its 504 after 1,001 ms, where the limit is a second. [Fixed](bugs/cut-in-mid-round-is-noticed-late.md) |
+| `dead-gateway` | 2,000 | 61003754: a node gave its leaders up for `slow_disk`, at 27 ms against 2. [Fixed](bugs/idle-disk-passes-for-slow.md) |
 | `elections`, `faults` | 200, 150 | None |
 | `five-elections`, `five-close-calls`, `old-disks`, `five-old-disks`, `absences`, `cut-moves`, `forced-loss` | 100 each | None |
 | `five-cut-moves`, `new-addresses` | 60, 40 | None |

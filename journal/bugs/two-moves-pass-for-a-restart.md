@@ -10,4 +10,4 @@ The real run's logs don't record the doubts, so we can't prove that its shard to
 **Fix.** A newcomer that has all the promises of an assured host says so, and isn't counted. To its peers that is as if the old host had fallen silent, which is always allowed.
 The first fix spared the heir of any running host. A model-run review saw that two replicas on old disks could then have shed their doubt by moving, so the hand-over now says whether the host was assured.
 
-**Test.** `SuccessiveMovesTest`.
+**Tests.** `SuccessiveMovesTest`, and the suite `moved-old-disks` for the second fix, without which a completed sale reads 404 there.

@@ -59,7 +59,12 @@ public final class MovedOldDisks implements Scenario {
         stage.letThrough(_ -> true);
         for (int read = 0; read < READS; read++) {
             world.client()
-                    .call(lagging, "GET", SALE, "", reply -> Violation.unless(reply.isRefusal(), "a lost sale: %s", reply));
+                    .call(
+                            lagging,
+                            "GET",
+                            SALE,
+                            "",
+                            reply -> Violation.unless(reply.isRefusal(), "a lost sale: %s", reply));
             time.passMs(200);
         }
     }

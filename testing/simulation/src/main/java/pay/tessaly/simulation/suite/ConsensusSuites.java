@@ -3,6 +3,7 @@ package pay.tessaly.simulation.suite;
 import static pay.tessaly.simulation.suite.Suites.payments;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.check.ReplicasAgree;
@@ -65,24 +66,9 @@ public final class ConsensusSuites {
                 new Listed(
                         new Suite("aged-calls", AgedCalls::shape, world -> payments(world, 150, new AgedCalls(world))),
                         4),
-                new Listed(
-                        new Suite(
-                                "proof-after-lease",
-                                time -> oneShard(threeNodes(time)),
-                                world -> List.of(new ProofAfterLease(world))),
-                        4),
-                new Listed(
-                        new Suite(
-                                "warming-up",
-                                time -> oneShard(threeNodes(time)),
-                                world -> List.of(new WarmingUp(world))),
-                        2),
-                new Listed(
-                        new Suite(
-                                "split-in-a-lease",
-                                time -> oneShard(threeNodes(time)),
-                                world -> List.of(new SplitInALease(world))),
-                        6),
+                onThreeNodes("proof-after-lease", ProofAfterLease::new, 4),
+                onThreeNodes("warming-up", WarmingUp::new, 2),
+                onThreeNodes("split-in-a-lease", SplitInALease::new, 6),
                 new Listed(
                         new Suite(
                                 "namesakes",
@@ -102,28 +88,15 @@ public final class ConsensusSuites {
                                 time -> oneShard(threeNodes(time)),
                                 world -> List.of(new Absences(world), new ReplicasAgree(world))),
                         30),
-                new Listed(
-                        new Suite(
-                                "old-disks", time -> oneShard(threeNodes(time)), world -> List.of(new OldDisks(world))),
-                        10),
-                new Listed(
-                        new Suite(
-                                "moved-old-disks",
-                                time -> oneShard(threeNodes(time)),
-                                world -> List.of(new MovedOldDisks(world))),
-                        3),
+                onThreeNodes("old-disks", OldDisks::new, 10),
+                onThreeNodes("moved-old-disks", MovedOldDisks::new, 3),
                 new Listed(
                         new Suite(
                                 "five-old-disks",
                                 time -> oneShard(TwoLost.shape(time)),
                                 world -> List.of(new OldDisks(world))),
                         5),
-                new Listed(
-                        new Suite(
-                                "copies",
-                                time -> oneShard(threeNodes(time)),
-                                world -> List.of(new CopiedFolders(world))),
-                        12),
+                onThreeNodes("copies", CopiedFolders::new, 12),
                 new Listed(
                         new Suite(
                                 "five-copies",
@@ -136,6 +109,11 @@ public final class ConsensusSuites {
                 new Listed(
                         new Suite("five-cut-moves", time -> oneShard(TwoLost.shape(time)), ConsensusSuites::cutMoves),
                         10));
+    }
+
+    private static Listed onThreeNodes(String name, Function<World, Scenario> story, int quickSeeds) {
+        return new Listed(
+                new Suite(name, time -> oneShard(threeNodes(time)), world -> List.of(story.apply(world))), quickSeeds);
     }
 
     private static Shape threeNodes(Timeline time) {

@@ -8,12 +8,10 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.LeaderRole;
 import pay.tessaly.cluster.statemachine.StateMachine;
-import pay.tessaly.engine.part.ShardMachine;
 
 /**
  * Watches one replica's state machine in every suite, with or without an archive. No command may read a record that the machine had let
@@ -90,17 +88,12 @@ public final class DeclaredReads implements StateMachine {
             inForce = waiting.remove();
         }
         if (waiting.isEmpty() || timeMs - waiting.getLast().takenMs >= RULE_EVERY_MS) {
-            ShardHistory.Evictable rule = evictsNothing() ? null : real.evictable();
+            ShardHistory.Evictable rule = real.evictable();
             if (rule != null) {
                 waiting.add(new Rule(rule, Math.min(history.end(), rule.pinnedFrom()), timeMs, batches));
             }
         }
         lastMs = timeMs;
-    }
-
-    /** Below V0_7 a machine's rule is only for restores. No node evicts by it, and no leader encloses unless an earlier release has evicted. */
-    private boolean evictsNothing() {
-        return real instanceof ShardMachine shard && !shard.state().level().atLeast(FeatureLevel.V0_7);
     }
 
     private boolean mayBeGone(ShardHistory.Item item) {

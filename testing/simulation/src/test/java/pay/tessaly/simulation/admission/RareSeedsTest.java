@@ -48,6 +48,11 @@ class RareSeedsTest {
         expectFixed("trailing-stories", 9_300_008, "second?wait=9 got no answer");
     }
 
+    @Test
+    void aCutInTheMiddleOfARoundOfPingsIsNoticedInTime() {
+        assertThat(failure(Suites.named("cut-off"), 61_003_542, "")).isEmpty();
+    }
+
     private static void expectFixed(String name, long seed, String symptom) {
         Suite suite = Suites.named(name);
         assertThat(failure(suite, seed, "").or(() -> failureAfter(suite, seed, SPARE_SEEDS_ONCE_FIXED, symptom)))
