@@ -23,8 +23,8 @@ plant budget-ignored cache-stories store/DiskBudget 'usedBytes() > allowedBytes(
 plant budget-evicts-all cache-stories store/DiskBudget '&& isExceeded()' '&& allowedBytes() < 1_000_000'
 plant short-passes-for-current cache-stories replica/Voter 'replica.isShort() ? State.SHORT' 'false ? State.SHORT'
 plant unstored-passes-for-evicted cache-stories store/OutlineExchange 'at < outlines().evictedEnd(), ' 'true, '
-plant peers-not-asked cache-stories replica/Peers 'ask(ableToAnswer(), from, to, then);' 'then.accept(null);'
-plant peer-index-not-asked cache-stories replica/Peers 'copyIndex(ableToAnswer(), position, into, then);' 'then.accept(false);'
+plant peers-not-asked cache-stories replica/Peers '[]> then) {' '[]> then) { if (true) { then.accept(null); return; }'
+plant peer-index-not-asked cache-stories replica/Peers '<Boolean> then) {' '<Boolean> then) { if (true) { then.accept(false); return; }'
 plant bare-outline-indexed cache-stories store/HistoryFile 'outline.form() == Outline.Form.BARE' false
 plant backup-fetches-evicted cache-stories store/FileCopies 'outline.from() == at &&' 'false &&'
 plant outline-never-thinned cache-stories store/OutlineMaker 'dropsKeys || leaving.size()' 'dropsKeys && leaving.size()'

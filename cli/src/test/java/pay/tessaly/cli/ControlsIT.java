@@ -4,18 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Map;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.io.TempDir;
 import pay.tessaly.client.Approval;
 import pay.tessaly.client.Order;
 import pay.tessaly.client.PayoutSchedule;
@@ -25,21 +20,8 @@ import pay.tessaly.client.TessalyException;
 import pay.tessaly.client.Wait;
 
 /** Second cards, approvals and sellers' risk, through the commands and through the Java client. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class ControlsIT {
+class ControlsIT extends OnOneMarket {
     private static final Instant TOMORROW = Instant.now().plus(Duration.ofDays(1));
-
-    private Market market;
-
-    @BeforeAll
-    void start(@TempDir Path folder) throws IOException, InterruptedException {
-        market = new Market(folder);
-    }
-
-    @AfterAll
-    void stop() throws IOException {
-        market.close();
-    }
 
     @Test
     void theCommandsDoEachJob() throws Exception {

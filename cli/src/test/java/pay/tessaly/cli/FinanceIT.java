@@ -13,11 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterAll;
-import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
-import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.base.Decoder;
@@ -27,19 +23,7 @@ import pay.tessaly.cluster.store.Records;
 import tools.jackson.databind.JsonNode;
 
 /** The finance team's calls and commands, on one cluster. Each test keeps to a currency of its own. */
-@TestInstance(TestInstance.Lifecycle.PER_CLASS)
-class FinanceIT {
-    private Market market;
-
-    @BeforeAll
-    void start(@TempDir Path folder) throws IOException, InterruptedException {
-        market = new Market(folder);
-    }
-
-    @AfterAll
-    void stop() throws IOException {
-        market.close();
-    }
+class FinanceIT extends OnOneMarket {
 
     @Test
     void aRunPaysEachSellerOnceThoughANodeIsKilled() throws Exception {

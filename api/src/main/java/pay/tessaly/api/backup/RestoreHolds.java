@@ -1,8 +1,8 @@
 package pay.tessaly.api.backup;
 
 import pay.tessaly.api.Exchange;
-import pay.tessaly.api.Fanout;
 import pay.tessaly.api.Problem;
+import pay.tessaly.base.Fanout;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.ledger.LedgerCommand;

@@ -2,8 +2,8 @@ package pay.tessaly.api.gateways;
 
 import java.util.function.Consumer;
 import pay.tessaly.api.Exchange;
-import pay.tessaly.api.Fanout;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Fanout;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.part.Coverage;

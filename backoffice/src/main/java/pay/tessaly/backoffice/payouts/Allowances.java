@@ -3,9 +3,9 @@ package pay.tessaly.backoffice.payouts;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Fanout;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
@@ -73,9 +73,9 @@ public record Allowances(Reactor reactor, int shard, String currency) {
                 .toList();
         reactor.loop().schedule(1 + reactor.loop().random().nextLong(1 + triedMs / 2), () -> {
             if (undelivered.isEmpty()) {
-                atOnce(loans, this::lend, then);
+                Fanout.forEach(loans, this::lend, then);
             } else {
-                atOnce(undelivered, (loan, done) -> deliver(loan, loan.total(), done), then);
+                Fanout.forEach(undelivered, (loan, done) -> deliver(loan, loan.total(), done), then);
             }
         });
     }
@@ -102,17 +102,6 @@ public record Allowances(Reactor reactor, int shard, String currency) {
 
     private long clusterId() {
         return reactor.view().newest().clusterId();
-    }
-
-    private static <T> void atOnce(List<T> items, BiConsumer<T, Runnable> step, Runnable then) {
-        int[] left = {items.size() + 1};
-        Runnable done = () -> {
-            if (--left[0] == 0) {
-                then.run();
-            }
-        };
-        items.forEach(item -> step.accept(item, done));
-        done.run();
     }
 
     private final class Survey {

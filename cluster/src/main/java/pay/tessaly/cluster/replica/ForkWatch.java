@@ -30,14 +30,13 @@ final class ForkWatch {
             return;
         }
         isAsking = true;
-        new RemoteReplica(reactor.router(), shard, reactor.view().placement().address(shard, leader))
-                .lineage(theirs -> {
-                    isAsking = false;
-                    if (theirs != null) {
-                        comparedInTerm = term;
-                        replica.guarded(() -> requireOneHistory(theirs));
-                    }
-                });
+        RemoteReplica.of(reactor, shard, leader).lineage(theirs -> {
+            isAsking = false;
+            if (theirs != null) {
+                comparedInTerm = term;
+                replica.guarded(() -> requireOneHistory(theirs));
+            }
+        });
     }
 
     private void requireOneHistory(Lineage theirs) {

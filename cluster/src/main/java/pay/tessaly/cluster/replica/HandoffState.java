@@ -98,13 +98,14 @@ record HandoffState(
 
     @Override
     public void write(Encoder out) {
-        if (wasAssured) {
-            FeatureLevel.V0_7
+        // The oldest form that holds it all is written, which an older node can read.
+        if (wasAssured || claims.stream().anyMatch(claim -> claim != Claim.UNNUMBERED)) {
+            (wasAssured ? FeatureLevel.V0_7 : FeatureLevel.V0_6)
                     .writeMark(out)
-                    .list(claims, (each, to) -> to.number(each))
-                    .flag(true);
-        } else if (claims.stream().anyMatch(claim -> claim != Claim.UNNUMBERED)) {
-            FeatureLevel.V0_6.writeMark(out).list(claims, (each, to) -> to.number(each));
+                    .list(claims, (each, to) -> to.number(each));
+        }
+        if (wasAssured) {
+            out.flag(true);
         }
         out.number(replicaId).number(epoch).number(term).list(epochs, (each, to) -> to.number(each));
         applied.write(out);

@@ -5,7 +5,6 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.ColdTier;
@@ -26,7 +25,7 @@ final class HistoryRepair {
     private static final long PATIENCE_MS = 10_000;
 
     private final Reactor reactor;
-    private final String node;
+    private final Peers peers;
     private final int shard;
     private final Scrubber scrubber;
     private final ShardLog log;
@@ -38,10 +37,10 @@ final class HistoryRepair {
     private long progressMs;
     private long repairedMs = Long.MIN_VALUE;
 
-    HistoryRepair(Reactor reactor, String node, int shard, ShardStore store) {
+    HistoryRepair(Reactor reactor, Peers peers, ShardStore store) {
         this.reactor = reactor;
-        this.node = node;
-        this.shard = shard;
+        this.peers = peers;
+        shard = peers.shard();
         scrubber = store.scrubber();
         log = store.log();
         cold = store.cold();
@@ -69,14 +68,12 @@ final class HistoryRepair {
     }
 
     private void fetch(long position) {
-        Placement placement = reactor.view().placement();
-        int replicaId = reactor.loop().random().nextInt(placement.shard(shard).replicas());
-        if (placement.shard(shard).node(replicaId).equals(node)) {
+        RemoteReplica peer = peers.draw();
+        if (peer == null) {
             return;
         }
         fetching = true;
-        RemoteReplica peer = new RemoteReplica(reactor.router(), shard, placement.address(shard, replicaId));
-        if (Tiering.isUsed(placement) && position <= cold.outlinedEnd()) {
+        if (Tiering.isUsed(reactor.view().placement()) && position <= cold.outlinedEnd()) {
             outlines.diagnose(position, to -> fetchOutline(peer, position, to), () -> fetchRecords(peer, position));
         } else {
             fetchRecords(peer, position);

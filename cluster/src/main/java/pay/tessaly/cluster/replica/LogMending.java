@@ -78,7 +78,7 @@ final class LogMending {
         Placement placement = reactor.view().placement();
         isAsking = true;
         int asked = askedReplicaId;
-        var peer = new RemoteReplica(reactor.router(), shard, placement.address(shard, asked));
+        RemoteReplica peer = RemoteReplica.of(reactor, shard, asked);
         peer.salvage(missing, entries -> {
             isAsking = false;
             entries.forEach(log.salvage()::add);

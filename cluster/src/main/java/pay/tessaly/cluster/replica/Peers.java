@@ -6,8 +6,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Fanout;
 import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.FileCopies;
@@ -17,21 +17,37 @@ import pay.tessaly.cluster.store.RunId;
 /** The replicas that a shard has on other nodes than this one. */
 record Peers(Reactor reactor, String node, int shard) implements PeerCopies {
     List<RemoteReplica> inAnyOrder() {
-        Placement placement = reactor.view().placement();
-        Shard placed = placement.shard(shard);
+        Shard placed = reactor.view().placement().shard(shard);
         List<RemoteReplica> peers = new ArrayList<>();
         for (int replicaId = 0; replicaId < placed.replicas(); replicaId++) {
             if (!placed.node(replicaId).equals(node)) {
-                peers.add(new RemoteReplica(reactor.router(), shard, placement.address(shard, replicaId)));
+                peers.add(RemoteReplica.of(reactor, shard, replicaId));
             }
         }
         Collections.shuffle(peers, reactor.loop().random());
         return peers;
     }
 
+    /** Draws one of the shard's replicas. Null if that is this node's own. */
+    @Nullable
+    RemoteReplica draw() {
+        Shard placed = reactor.view().placement().shard(shard);
+        int replicaId = reactor.loop().random().nextInt(placed.replicas());
+        return placed.node(replicaId).equals(node) ? null : RemoteReplica.of(reactor, shard, replicaId);
+    }
+
     @Override
     public void read(long from, long to, Consumer<byte @Nullable []> then) {
-        ask(ableToAnswer(), from, to, then);
+        Fanout.inTurn(
+                ableToAnswer(),
+                (peer, askNext) -> peer.recordsAtHand(from, to, records -> {
+                    if (records == null) {
+                        askNext.run();
+                    } else {
+                        then.accept(records);
+                    }
+                }),
+                () -> then.accept(null));
     }
 
     private Iterator<RemoteReplica> ableToAnswer() {
@@ -39,40 +55,18 @@ record Peers(Reactor reactor, String node, int shard) implements PeerCopies {
         return areAble ? inAnyOrder().iterator() : Collections.emptyIterator();
     }
 
-    private static void ask(Iterator<RemoteReplica> peers, long from, long to, Consumer<byte @Nullable []> then) {
-        if (!peers.hasNext()) {
-            then.accept(null);
-            return;
-        }
-        peers.next().recordsAtHand(from, to, records -> {
-            if (records != null) {
-                then.accept(records);
-            } else {
-                ask(peers, from, to, then);
-            }
-        });
-    }
-
     @Override
     public void copyIndex(long position, FileCopies into, Consumer<Boolean> then) {
-        copyIndex(ableToAnswer(), position, into, then);
-    }
-
-    private static void copyIndex(
-            Iterator<RemoteReplica> peers, long position, FileCopies into, Consumer<Boolean> then) {
-        if (!peers.hasNext()) {
-            then.accept(false);
-            return;
-        }
-        RemoteReplica peer = peers.next();
-        Runnable askNext = () -> copyIndex(peers, position, into, then);
-        peer.runs(runs -> {
-            if (runs == null || runs.isEmpty() || runs.getLast().upTo() <= position) {
-                askNext.run();
-            } else {
-                copyRuns(peer, runs, 0, into, () -> then.accept(true), askNext);
-            }
-        });
+        Fanout.inTurn(
+                ableToAnswer(),
+                (peer, askNext) -> peer.runs(runs -> {
+                    if (runs == null || runs.isEmpty() || runs.getLast().upTo() <= position) {
+                        askNext.run();
+                    } else {
+                        copyRuns(peer, runs, 0, into, () -> then.accept(true), askNext);
+                    }
+                }),
+                () -> then.accept(false));
     }
 
     private static void copyRuns(

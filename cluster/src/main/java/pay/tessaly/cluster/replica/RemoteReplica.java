@@ -10,6 +10,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Router;
+import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.Lineage;
 import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.OutlineCopy;
@@ -22,6 +23,12 @@ import pay.tessaly.cluster.store.Snapshot;
 
 /** Reads from one replica's {@link Export}. Each call gives null if the replica stops answering. */
 public record RemoteReplica(Router router, int shard, String address) {
+    /** The replica at that place in the shard, by the reactor's placement. */
+    static RemoteReplica of(Reactor reactor, int shard, int replicaId) {
+        return new RemoteReplica(
+                reactor.router(), shard, reactor.view().placement().address(shard, replicaId));
+    }
+
     /** Whole records from this position on; none at the end. */
     public void history(long from, Consumer<byte @Nullable []> then) {
         fetch(out -> out.number(Export.HISTORY).number(from), then);

@@ -77,7 +77,7 @@ final class Replica {
         store = shared.storage().open(id, reactor.loop(), custody, peers, onCorrupt);
         refill = new Refill(reactor.loop(), peers, store, shared.moves());
         export = new Export(reactor, id, store, this::applyUpTo, () -> voter != null && voter.isSound());
-        repair = new HistoryRepair(reactor, shared.node(), id, store);
+        repair = new HistoryRepair(reactor, peers, store);
         disposal = new Disposal(reactor, shared.node(), store.log());
         backoff = new CopyBackoff(reactor, id);
         evictor = new Evictor(reactor, id, store, shared.storage().budget());

@@ -6,12 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.CorruptException;
@@ -20,6 +18,7 @@ import pay.tessaly.cluster.host.VirtualLoop;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.LeaderRole;
 import pay.tessaly.cluster.statemachine.StateMachine;
+import pay.tessaly.cluster.store.NoHistory;
 
 class LazyApplierTest {
     private final VirtualLoop loop = new VirtualLoop();
@@ -27,7 +26,7 @@ class LazyApplierTest {
     private final Custody custody = new Custody(loop, background::add);
     private final List<Recorder> machines = new ArrayList<>();
     private final LazyApplier applier = new LazyApplier(
-            new LazyApplier.Site(new EmptyHistory(), Recorder::new, custody, () -> true), new byte[0], true, 16 << 20);
+            new LazyApplier.Site(new NoHistory(0), Recorder::new, custody, () -> true), new byte[0], true, 16 << 20);
     private int committed;
     private int damaged = -1;
 
@@ -62,36 +61,6 @@ class LazyApplierTest {
         @Override
         public LeaderRole lead(Leader leader) {
             throw new UnsupportedOperationException();
-        }
-    }
-
-    private static final class EmptyHistory implements ShardHistory {
-        @Override
-        public long append(int kind, String key, Encodable value) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public @Nullable Item find(String key) {
-            return null;
-        }
-
-        @Override
-        public Item read(long position) {
-            throw new UnsupportedOperationException();
-        }
-
-        @Override
-        public boolean scan(long from, Predicate<Item> visitor) {
-            return true;
-        }
-
-        @Override
-        public void prefetch(String key) {}
-
-        @Override
-        public long end() {
-            return 0;
         }
     }
 

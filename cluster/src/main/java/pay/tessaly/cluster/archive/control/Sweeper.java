@@ -8,9 +8,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Fanout;
 import pay.tessaly.cluster.archive.layout.Base;
 import pay.tessaly.cluster.archive.layout.LogObject;
 import pay.tessaly.cluster.archive.layout.Names;
@@ -87,7 +87,7 @@ final class Sweeper {
         boolean isFirst = seenUpTo.isEmpty();
         cuts.clear();
         isInDoubt = false;
-        sweepCuts(() -> inTurn(
+        sweepCuts(() -> Fanout.inTurn(
                 IntStream.range(1, shards).iterator(),
                 this::sweepBases,
                 () -> sweepPlacements(() -> sweepLogs(isFirst ? this::pause : () -> sweepHeads(this::pause)))));
@@ -105,10 +105,10 @@ final class Sweeper {
                     : countSuperseded(epoch.cuts(), names, uplink.setting().stage() == ArchiveSetting.Stage.TRAILING);
             List<String> ends =
                     superseded == names.size() ? List.of() : List.of(names.get(superseded), names.getLast());
-            inTurn(
+            Fanout.inTurn(
                     names.subList(0, superseded).iterator(),
                     this::delete,
-                    () -> inTurn(ends.iterator(), this::readCut, then));
+                    () -> Fanout.inTurn(ends.iterator(), this::readCut, then));
         });
     }
 
@@ -140,7 +140,7 @@ final class Sweeper {
                     .skip(superseded)
                     .forEach(base ->
                             neededFrom.merge(base.log().run(), base.log().number(), Math::min));
-            inTurn(names.subList(0, superseded).iterator(), this::delete, then);
+            Fanout.inTurn(names.subList(0, superseded).iterator(), this::delete, then);
         });
     }
 
@@ -148,7 +148,7 @@ final class Sweeper {
         calls.list(epoch.placements(), listing -> {
             List<String> names =
                     Names.numbersIn(listing).stream().map(epoch::placement).toList();
-            inTurn(
+            Fanout.inTurn(
                     names.subList(0, countSuperseded(epoch.placements(), names, true))
                             .iterator(),
                     this::delete,
@@ -177,7 +177,7 @@ final class Sweeper {
     }
 
     private void sweepLogs(Runnable then) {
-        calls.list(epoch.runs(), listing -> atOnce(Names.numbersIn(listing), this::sweepRun, then));
+        calls.list(epoch.runs(), listing -> Fanout.forEach(Names.numbersIn(listing), this::sweepRun, then));
     }
 
     private void sweepRun(long run, Runnable then) {
@@ -185,7 +185,7 @@ final class Sweeper {
         Runnable last = isOver && keptFrom > 0 ? () -> delete(epoch.head(run), then) : then;
         calls.list(epoch.pages(run), listing -> {
             List<Long> pages = Names.numbersIn(listing);
-            inTurn(
+            Fanout.inTurn(
                     pages.stream()
                             .filter(page -> page * LogObject.PAGE_OBJECTS < keptFrom || page.equals(pages.getLast()))
                             .iterator(),
@@ -202,9 +202,9 @@ final class Sweeper {
                     .filter(number -> number < keptFrom)
                     .map(number -> new LogObject.Name(run, number).in(epoch))
                     .iterator();
-            atOnce(
+            Fanout.forEach(
                     IntStream.range(0, DELETES_AT_ONCE).boxed().toList(),
-                    (_, done) -> inTurn(old, this::delete, done),
+                    (_, done) -> Fanout.inTurn(old, this::delete, done),
                     () -> {
                         if ((page + 1) * LogObject.PAGE_OBJECTS <= keptFrom) {
                             calls.drop(epoch.page(run, page));
@@ -219,17 +219,17 @@ final class Sweeper {
             Set<Long> others = new TreeSet<>(Names.numbersIn(listing));
 
             others.removeIf(run -> isOver || isInDoubt || leading.contains(run));
-            inTurn(
+            Fanout.inTurn(
                     epoch.secondHeadsIn(listing).entrySet().iterator(),
                     (run, next) -> sweepSecondHeads(run.getValue(), leading.contains(run.getKey()), next),
-                    () -> inTurn(others.iterator(), this::mendHead, then));
+                    () -> Fanout.inTurn(others.iterator(), this::mendHead, then));
         });
     }
 
     private void sweepSecondHeads(List<String> names, boolean leads, Runnable then) {
         calls.getIfIntact(names.getLast(), newest -> {
             int kept = leads && newest.isPresent() ? 1 : 0;
-            inTurn(names.subList(0, names.size() - kept).iterator(), this::delete, then);
+            Fanout.inTurn(names.subList(0, names.size() - kept).iterator(), this::delete, then);
         });
     }
 
@@ -241,25 +241,5 @@ final class Sweeper {
                 calls.put(epoch.head(run), new LogObject(0, 0, 0, List.of(), List.of(), true).toBytes(), then);
             }
         });
-    }
-
-    /** @param step goes on in a later task */
-    private static <T> void inTurn(Iterator<T> items, BiConsumer<T, Runnable> step, Runnable then) {
-        if (items.hasNext()) {
-            step.accept(items.next(), () -> inTurn(items, step, then));
-        } else {
-            then.run();
-        }
-    }
-
-    private static <T> void atOnce(List<T> items, BiConsumer<T, Runnable> step, Runnable then) {
-        int[] left = {items.size() + 1};
-        Runnable done = () -> {
-            if (--left[0] == 0) {
-                then.run();
-            }
-        };
-        items.forEach(item -> step.accept(item, done));
-        done.run();
     }
 }

@@ -6,6 +6,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Fanout;
 import pay.tessaly.cluster.archive.layout.LogObject;
 import pay.tessaly.cluster.archive.layout.Names;
 import pay.tessaly.cluster.host.Loop;
@@ -85,12 +86,7 @@ final class Head {
 
     private void store(List<Place> places, Runnable then) {
         byte[] bytes = content.get().toBytes();
-        int[] left = {places.size()};
-        places.forEach(place -> calls.put(place.name, bytes, place.unsettled, () -> {
-            if (--left[0] == 0) {
-                then.run();
-            }
-        }));
+        Fanout.forEach(places, (place, stored) -> calls.put(place.name, bytes, place.unsettled, stored), then);
     }
 
     boolean exists() {

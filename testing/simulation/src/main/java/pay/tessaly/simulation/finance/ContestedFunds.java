@@ -1,12 +1,10 @@
 package pay.tessaly.simulation.finance;
 
 import java.util.List;
-import java.util.function.Consumer;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
-import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.Violation;
@@ -24,15 +22,16 @@ public final class ContestedFunds implements Scenario {
     private final Timeline time;
     private final List<Long> funds;
     private int ids;
-    private int open;
+    private final OpenRequests open;
 
     /** It lets time pass, so it must be made before any faults are. */
     public ContestedFunds(World world) {
         this.world = world;
+        open = new OpenRequests(world);
         time = world.time();
         world.gateways().forEach(each -> each.setWeather(Weather.INSTANT));
         for (int seller = 0; seller < SELLERS; seller++) {
-            finish(
+            open.finish(
                     "/v1/checkouts/c" + seller,
                     "{'shopper':'u','currency':'USD','payment_methods':[{'gateway':'gateway-1','token':'tok'}],'legs':[{'seller':'g%d','amount':%d}]}"
                             .formatted(seller, BALANCE));
@@ -49,40 +48,25 @@ public final class ContestedFunds implements Scenario {
 
     private void payAtOnce() {
         for (int left = 6; left > 0; left--) {
-            finish(
+            open.finish(
                     "/v1/sellers/g" + time.random().nextInt(SELLERS) + "/payouts/p" + ids++,
                     "{'currency':'USD','amount':" + BALANCE + '}');
         }
         if (time.chance(0.2)) {
-            finish("/v1/payout-runs/r" + ids++, "{'currency':'USD'}");
+            open.finish("/v1/payout-runs/r" + ids++, "{'currency':'USD'}");
         }
-    }
-
-    /** Repeats the request until its answer is final. Single quotes stand for double ones. */
-    private void finish(String path, String json) {
-        open++;
-        Consumer<Reply> then = reply -> {
-            Violation.unless(reply.isSuccess(), "a call failed: %s", reply);
-            time.afterMs(300, () -> {
-                open--;
-                if (reply.status() != 200) {
-                    finish(path, json);
-                }
-            });
-        };
-        world.client().insist("PUT", path, json.replace('\'', '"'), then);
     }
 
     @Override
     public String unfinished() {
-        return open == 0 ? "" : open + " payouts or runs are open";
+        return open.count() == 0 ? "" : open.count() + " payouts or runs are open";
     }
 
     @Override
     public void inspect() {
         world.gateways().forEach(each -> each.setWeather(Weather.INSTANT));
-        finish("/v1/payout-runs/last", "{'currency':'USD'}");
-        Violation.unless(time.passUntil(() -> open == 0, 60_000), "the last run never ends");
+        open.finish("/v1/payout-runs/last", "{'currency':'USD'}");
+        Violation.unless(time.passUntil(() -> open.count() == 0, 60_000), "the last run never ends");
     }
 
     @Override

@@ -4,12 +4,10 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
-import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.Violation;
@@ -27,10 +25,11 @@ public final class TwoGateways implements Scenario {
     private final Timeline time;
     private final boolean sellAtBoth;
     private int ids;
-    private int open;
+    private final OpenRequests open;
 
     public TwoGateways(World world) {
         this.world = world;
+        open = new OpenRequests(world);
         time = world.time();
         time.repeat(200, world::isFaulty, this::sell);
         sellAtBoth = time.random().nextBoolean();
@@ -38,7 +37,9 @@ public final class TwoGateways implements Scenario {
             time.repeat(700, world::isFaulty, this::payOut);
         }
         time.repeat(
-                3000, world::isFaulty, () -> finish("/v1/payout-runs/r" + ids++, "{'currency':'USD','minimum':500}"));
+                3000,
+                world::isFaulty,
+                () -> open.finish("/v1/payout-runs/r" + ids++, "{'currency':'USD','minimum':500}"));
     }
 
     private void sell() {
@@ -46,42 +47,27 @@ public final class TwoGateways implements Scenario {
         String method = sellAtBoth
                 ? "'payment_method':'tok'"
                 : "'payment_methods':[{'gateway':'gateway-%d','token':'tok'}]".formatted(seller % 2 + 1);
-        finish(
+        open.finish(
                 "/v1/checkouts/c" + ids++,
                 "{'shopper':'u','currency':'USD',%s,'legs':[{'seller':'g%d','amount':%d}]}"
                         .formatted(method, seller, time.between(30, 5000)));
     }
 
     private void payOut() {
-        finish(
+        open.finish(
                 "/v1/sellers/g" + time.random().nextInt(SELLERS) + "/payouts/p" + ids++,
                 "{'currency':'USD','amount':" + time.between(10, 2000) + '}');
     }
 
-    /** Repeats the request until its answer is final. Single quotes stand for double ones. */
-    private void finish(String path, String json) {
-        open++;
-        Consumer<Reply> then = reply -> {
-            Violation.unless(reply.isSuccess(), "a call failed: %s", reply);
-            time.afterMs(300, () -> {
-                open--;
-                if (reply.status() != 200) {
-                    finish(path, json);
-                }
-            });
-        };
-        world.client().insist("PUT", path, json.replace('\'', '"'), then);
-    }
-
     @Override
     public String unfinished() {
-        return open == 0 ? "" : open + " sales, payouts or runs are open";
+        return open.count() == 0 ? "" : open.count() + " sales, payouts or runs are open";
     }
 
     @Override
     public void inspect() {
-        finish("/v1/payout-runs/last", "{'currency':'USD','minimum':0}");
-        Violation.unless(time.passUntil(() -> open == 0, 60_000), "the last run never ends");
+        open.finish("/v1/payout-runs/last", "{'currency':'USD','minimum':0}");
+        Violation.unless(time.passUntil(() -> open.count() == 0, 60_000), "the last run never ends");
         time.passMs(30_000);
         JsonNode status = world.client().get("/v1/reconciliation");
         Violation.unless(
