@@ -13,6 +13,7 @@ calls:
   GET /v1/ledger-summary:
     operationId: getLedgerSummary
     summary: A period's figures for each currency, with its accounts' balances and each gateway's share
+    description: In a gateway's figures, the part of a chargeback beyond its seller's share is under `clawbacks` or `breaks`.
     parameters:
       - {name: from, in: query, required: true, description: 'The first day, or a time on a quarter hour.', schema: {type: string}}
       - {name: to, in: query, required: true, description: 'The last day, or a quarter hour to stop before.', schema: {type: string}}

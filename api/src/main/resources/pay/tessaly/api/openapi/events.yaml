@@ -12,7 +12,7 @@ calls:
   PUT /v1/webhooks/{id}:
     operationId: putWebhook
     summary: Send events from now on to an address, or change a webhook
-    description: Only this answer has the signing secret.
+    description: Only this answer has the signing secret. A webhook gets no audit record of its own changes. A receiver's `Retry-After` of up to 30 seconds is obeyed.
     body: WebhookRequest
     answers: {200: Webhook}
   POST /v1/webhooks/{id}/reinstate:
@@ -26,6 +26,7 @@ calls:
   DELETE /v1/webhooks/{id}:
     operationId: removeWebhook
     summary: Stop sending to a webhook
+    description: Its deliveries stop within about a second.
     answers: {200: Webhook}
 
 schemas:

@@ -2,7 +2,7 @@ calls:
   PUT /v1/late-facts/{id}/allocation:
     operationId: allocateChargeback
     summary: Move all or part of a chargeback's cost from its seller to the platform
-    description: A chargeback is allocated once, and a won dispute undoes that. It can be repeated with the same amounts.
+    description: A chargeback is allocated once, and a won dispute undoes that. It can be repeated with the same amounts. A win names only its capture, so its amount tells which dispute it is of. Between equal disputes it undoes the allocation, and you can allocate the other.
     parameters:
       - {name: seller, in: query, description: "The seller or platform leg whose share is meant, if several legs share the chargeback.", schema: {$ref: Id}}
     body: AllocationRequest

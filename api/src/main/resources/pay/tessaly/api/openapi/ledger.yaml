@@ -12,7 +12,7 @@ calls:
   GET /v1/sellers/{seller}/statement:
     operationId: getStatement
     summary: A seller's entries, with opening, running and closing balances
-    description: A page may be short while there is more. One of CSV names the next in the header `next-cursor`.
+    description: A page may be short while there is more. One of CSV names the next in the header `next-cursor`. The first page fixes which entries it has, so every page shows the same `opening` and `closing`.
     query: [currency, after, limit]
     parameters:
       - {name: from, in: query, description: 'The first UTC day, or a time.', schema: {type: string}}
@@ -95,6 +95,7 @@ calls:
   PUT /v1/tax-remittances/{id}:
     operationId: remitTax
     summary: Release held tax
+    description: It fails if less tax has been collected. Remittances that race never take the same tax.
     body: Money
     answers: {200: Remittance}
   GET /v1/tax-remittances/{id}:

@@ -8,6 +8,7 @@ calls:
   GET /v1/payout-runs/{id}:
     operationId: getPayoutRun
     summary: A run's progress or summary
+    description: Its totals count each seller once, as `paid` or under their reason in `/unpaid`. What it paid to such a seller still counts in the `paid` amount.
     answers: {200: PayoutRun}
   POST /v1/payout-runs/{id}/cancel:
     operationId: cancelPayoutRun
@@ -61,6 +62,7 @@ calls:
   PUT /v1/payout-holds/{id}:
     operationId: placeGlobalHold
     summary: Stop new payouts for all sellers
+    description: After a 504 it may be in force at some shards only. It then spreads to the rest by itself.
     body: HoldRequest
     answers: {200: Hold}
   GET /v1/payout-holds/{id}:

@@ -2,7 +2,7 @@ calls:
   GET /v1/search/checkouts:
     operationId: searchCheckouts
     summary: Find checkouts by their shopper, or by an operation's id at the gateway
-    description: Give one of the two. The results have no `payment_method`.
+    description: Give one of the two. The results have no `payment_method`. An operation is found once the gateway has told its id, in an answer or a callback.
     parameters:
       - {name: shopper, in: query, schema: {$ref: Id}}
       - {name: gateway_operation, in: query, schema: {type: string}, description: "Of an authorization, capture, void, refund or chargeback."}
@@ -19,6 +19,7 @@ calls:
   GET /v1/checkouts/{id}/refunds:
     operationId: listRefunds
     summary: A checkout's refunds, the pending ones first and then the last to end
+    description: It has every refund that was acknowledged before the call. A change of the refunded amount raises the checkout's `version`.
     parameters:
       - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 1000, default: 50}}
     query: [after]
