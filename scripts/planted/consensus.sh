@@ -36,7 +36,7 @@ for five in '' five-; do
   plant "${five}heir-asks-once" "${five}cut-moves" replica/Heir 'isOwnCopy || isHalted' false
   plant "${five}heir-drops-the-log" "${five}cut-moves" replica/HandoffState 'log.applied(), unapplied,' 'LogPosition.EMPTY, List.of(),'
   plant "${five}any-copy-inherits" "${five}cut-moves" replica/Heir 'store.copyId() != 0 && Shard.Move.copyIdOf(move.ticket()) == store.copyId()' true
-  plant "${five}absent-heir-halts" "${five}cut-moves" replica/RestartRule 'replicaId == move.newSeat()' false
+  plant "${five}absent-heir-halts" "${five}cut-moves" replica/RestartRule 'replicaId == move.switchedReplicaId()' false
   plant "${five}starting-peer-excuses" "${five}old-disks" replica/RestartRule '|| isVouchedOut(peer)' '|| true'
   plant "${five}fork-unseen" "${five}old-disks" replica/ForkWatch 'theirs != null' false
   plant "${five}drill-outvotes" "${five}old-disks" replica/LineageCheck 'outranked = !hasServed' 'outranked = false'

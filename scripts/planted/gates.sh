@@ -18,7 +18,7 @@ plant split-unplaced gates upload/ShardUploader 'if (isPlaced())' 'if (true)'
 plant no-refusal-for-the-store store-outage upload/ArchiveGate 'isBehind() ? WRITE_REFUSED : null' null
 plant full-store-goes-unseen store-outage upload/Uplink 'log.probeIfIdle();' ''
 plant backlog-has-no-cap long-outages upload/LogUploader 'heldBytes.get() >= maxHeldBytes' false
-plant trust-any-folder unshared-folder upload/Lease 'if (isRightStore)' 'if (true)'
+plant trust-any-folder unshared-folder upload/ArchiveLease 'if (isRightStore)' 'if (true)'
 plant sweep-needed-logs retention control/Sweeper 'neededFrom.getOrDefault(run, Long.MAX_VALUE)' Long.MAX_VALUE
 plant sweep-nothing retention control/ArchiveControl 'keepHouse(uplink);' ''
 plant leaders-circle-at-a-stop full-stop replica/LeadershipTransfer '!hasTriedUnwilling' true
@@ -31,4 +31,4 @@ plant mirror-counts-before-the-base gates upload/LogUploader ' || !sender.hasBas
 plant count-out-of-order gates-0.6 upload/LogUploader 'upload.isDone = true;' \
   'upload.isDone = true; upload.lastEntries.forEach((sender, last) -> sender.onStored(last.item().position().index(), false));'
 plant call-without-store-lease store-outage upload/ArchiveGate 'uplink != null && uplink.holdsLease(loop.nowMs())' true
-plant run-on-when-sealed take-over upload/Lease 'if (seal.isPresent())' 'if (false)'
+plant run-on-when-sealed take-over upload/ArchiveLease 'if (seal.isPresent())' 'if (false)'

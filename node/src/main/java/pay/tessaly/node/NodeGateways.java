@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.admission.BudgetLease;
 import pay.tessaly.engine.admission.Budgets;
-import pay.tessaly.engine.admission.Lease;
 import pay.tessaly.engine.connector.NodeConnector;
 import pay.tessaly.engine.connector.ProviderLine;
 import pay.tessaly.engine.gateway.CallTimeouts;
@@ -36,8 +36,8 @@ import pay.tessaly.engine.recovery.Standby;
 
 /** Puts together what one node needs for its gateways: for each a budget and a health, and for each reactor its clients. */
 final class NodeGateways {
-    private static final Lease UNDECLARED = Lease.declared(0, 0, 0, 1);
-    private static final Function<Placement, List<Lease>> DECLARED = NodeGateways::declaredIn;
+    private static final BudgetLease UNDECLARED = BudgetLease.declared(0, 0, 0, 1);
+    private static final Function<Placement, List<BudgetLease>> DECLARED = NodeGateways::declaredIn;
 
     private final GatewayLinks links;
     private final @Nullable NodeConnector connector;
@@ -74,10 +74,10 @@ final class NodeGateways {
         first.loop().execute(() -> ProfileInForce.share(first, self, flags.profile()));
     }
 
-    private static List<Lease> declaredIn(Placement placement) {
+    private static List<BudgetLease> declaredIn(Placement placement) {
         var accounts = GatewayAccounts.of(placement);
         return GatewayRoster.of(placement).all().stream()
-                .map(entry -> Lease.declared(
+                .map(entry -> BudgetLease.declared(
                         accounts.rateOf(entry),
                         entry.rates().refunds(),
                         entry.rates().payouts(),
@@ -85,8 +85,8 @@ final class NodeGateways {
                 .toList();
     }
 
-    private Lease declaredAt(int place) {
-        List<Lease> all = node.view().newest().derive(DECLARED);
+    private BudgetLease declaredAt(int place) {
+        List<BudgetLease> all = node.view().newest().derive(DECLARED);
         return place < all.size() ? all.get(place) : UNDECLARED;
     }
 

@@ -40,7 +40,9 @@ final class Verification {
     /** The recomputed accounts take one part in this many of the heap, and so do the pending legs. */
     private static final int HEAP_SHARE = 10;
 
-    /** A replica that doesn't answer while its seat moves is asked again, at whichever node then has the seat. */
+    /**
+     * A replica that doesn't answer while it is being moved is asked again, at whichever node it is then assigned to.
+     */
     private static final long MOVE_PAUSE_MS = 500;
 
     private static final int MAX_MOVE_PAUSES = 120;
@@ -50,13 +52,13 @@ final class Verification {
     private static final long UNTOLD_STORE_WAIT_MS = 10_000;
     private static final long MAX_STORE_WAIT_MS = 600_000;
 
-    private record Seat(int replicaId, Shard.ReplicaAssignment assignment) {
+    private record AssignedReplica(int replicaId, Shard.ReplicaAssignment assignment) {
         String name() {
             return "the replica on " + assignment.node();
         }
     }
 
-    private record Subject(RemoteReplica replica, Seat seat, Snapshot snapshot) {}
+    private record Subject(RemoteReplica replica, AssignedReplica assigned, Snapshot snapshot) {}
 
     private enum Next {
         COMPARE,
@@ -145,32 +147,32 @@ final class Verification {
 
     private void takeSnapshot(int replicaId, Runnable then) {
         Placement placement = reactor.view().newest();
-        Seat seat =
-                new Seat(replicaId, placement.shard(shard.id()).assignments().get(replicaId));
+        AssignedReplica assigned = new AssignedReplica(
+                replicaId, placement.shard(shard.id()).assignments().get(replicaId));
         RemoteReplica replica =
                 new RemoteReplica(reactor.router(), shard.id(), placement.address(shard.id(), replicaId));
         replica.snapshot(reactor.bulkhead().around(snapshot -> {
             if (snapshot == null) {
-                onSilence(seat, "doesn't answer", then);
+                onSilence(assigned, "doesn't answer", then);
             } else {
-                unchecked.add(new Subject(replica, seat, snapshot));
+                unchecked.add(new Subject(replica, assigned, snapshot));
                 headsWanted.add(JournalCheck.entriesIn(snapshot.image()));
                 later(then);
             }
         }));
     }
 
-    private void onSilence(Seat seat, String fault, Runnable then) {
+    private void onSilence(AssignedReplica assigned, String fault, Runnable then) {
         Shard now = reactor.view().newest().shard(shard.id());
         Shard.Move move = now.move();
-        boolean moves = !now.assignments().get(seat.replicaId).equals(seat.assignment)
+        boolean moves = !now.assignments().get(assigned.replicaId).equals(assigned.assignment)
                 || (move != null
-                        && move.replicaId() == seat.replicaId
-                        && move.to().equals(now.node(seat.replicaId)));
+                        && move.replicaId() == assigned.replicaId
+                        && move.to().equals(now.node(assigned.replicaId)));
         if (moves && movePauses++ < MAX_MOVE_PAUSES) {
-            reactor.loop().schedule(MOVE_PAUSE_MS, () -> later(() -> takeSnapshot(seat.replicaId, then)));
+            reactor.loop().schedule(MOVE_PAUSE_MS, () -> later(() -> takeSnapshot(assigned.replicaId, then)));
         } else {
-            faults.add(seat.name() + ' ' + fault);
+            faults.add(assigned.name() + ' ' + fault);
             later(then);
         }
     }
@@ -199,7 +201,7 @@ final class Verification {
                 reactor.bulkhead().around(bytes -> {
                     storeFault = null;
                     if (bytes == null || bytes.length == 0) {
-                        onSilence(subject.seat, "stopped answering at byte " + from, this::checkNext);
+                        onSilence(subject.assigned, "stopped answering at byte " + from, this::checkNext);
                     } else {
                         later(() -> read(subject, checks, new Records(bytes, from)));
                     }
@@ -248,12 +250,12 @@ final class Verification {
     private void report(Subject subject, Checks checks) {
         JournalCheck check = checks.journal;
         Stream.concat(check.faults().stream(), checks.funds.faults().stream())
-                .forEach(fault -> faults.add(subject.seat.name() + ": " + fault));
+                .forEach(fault -> faults.add(subject.assigned.name() + ": " + fault));
         check.heads().forEach((entries, hash) -> {
-            Witness first = heads.computeIfAbsent(entries, _ -> new Witness(subject.seat.name(), hash));
+            Witness first = heads.computeIfAbsent(entries, _ -> new Witness(subject.assigned.name(), hash));
             if (!first.hash.equals(hash)) {
-                faults.add(
-                        subject.seat.name() + " differs from " + first.name + " in the first " + entries + " entries");
+                faults.add(subject.assigned.name() + " differs from " + first.name + " in the first " + entries
+                        + " entries");
             }
             if (entries >= head.entries()) {
                 head = new Head(entries, hash);

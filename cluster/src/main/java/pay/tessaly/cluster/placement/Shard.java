@@ -9,7 +9,8 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 
 /**
- * Where one Raft group lives. Its members are replicas 0 to 2, or 0 to 4, for good; a replica moves when its id is assigned to another
+ * Where one Raft group lives. Its members have the <em>replica ids</em> 0 to 2, or 0 to 4, for good. An
+ * <em>assignment</em> gives one of those to a node, under an epoch. A replica moves when its id is assigned to another
  * node under a higher epoch.
  *
  * @param index its number among the shards of its kind, which decides its range of hashes
@@ -98,7 +99,7 @@ public record Shard(
     }
 
     /** With the replica given to this node, under the next epoch. */
-    public Shard seating(int replicaId, String node) {
+    public Shard assigning(int replicaId, String node) {
         List<ReplicaAssignment> next = new ArrayList<>(assignments);
         next.set(replicaId, new ReplicaAssignment(node, assignments.get(replicaId).epoch + 1));
         return new Shard(id, kind, index, List.copyOf(next), preferred, move);

@@ -36,7 +36,7 @@ record Moves(Health health) {
                 && health.of(move.from()).isAlive();
         long ready = requireNonNull(health.replica(move.to(), shard.id())).ticket();
         long ticket = planned ? ready : Shard.Move.ticket(Shard.Move.copyIdOf(ready), 0);
-        return shard.seating(move.replicaId(), move.to())
+        return shard.assigning(move.replicaId(), move.to())
                 .moving(new Shard.Move(move.replicaId(), move.from(), move.to(), ticket));
     }
 

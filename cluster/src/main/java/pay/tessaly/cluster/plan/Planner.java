@@ -184,7 +184,7 @@ public final class Planner {
         boolean keep = move != null
                 && move.replicaId() != replicaId
                 && shard.node(move.replicaId()).equals(move.to());
-        return shard.seating(replicaId, to.name()).moving(keep ? move : moveOf(shard.moving(null), replicaId, to));
+        return shard.assigning(replicaId, to.name()).moving(keep ? move : moveOf(shard.moving(null), replicaId, to));
     }
 
     private void countMove(Shard shard, int change) {

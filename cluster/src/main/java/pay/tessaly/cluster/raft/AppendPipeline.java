@@ -29,7 +29,10 @@ final class AppendPipeline {
         aheadUpTo = entry.index();
     }
 
-    /** The follower has the whole log, perhaps by an append that passed neither way. Otherwise no confirmation would go to it before the next heartbeat. */
+    /**
+     * The follower has the whole log, perhaps by an append that this class never saw. Without this, no confirmation
+     * would go to it before the next heartbeat.
+     */
     void onCaughtUp(LogPosition last) {
         sent = last;
     }

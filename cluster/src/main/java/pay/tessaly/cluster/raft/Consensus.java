@@ -239,7 +239,10 @@ public final class Consensus {
                 }));
     }
 
-    /** Every other try gets the whole timeout, since a successor may only be far away. */
+    /**
+     * Gives a hand-over up early if the successor is silent, since no write is served meanwhile. Every second try gets
+     * the whole timeout, or a successor that is only far away could never take over.
+     */
     private void watchHeir(int successor) {
         int term = log.term();
         LogPosition last = log.last();
@@ -316,7 +319,9 @@ public final class Consensus {
                 patience.onElected(elections.tookMs());
             } else {
                 patience.end();
-                // Claims show that the level is V0_6. Where disks are slow, a hurried election only fails.
+                // A leader that has lost its majority tells its followers, so that they elect another at once. It
+                // doesn't where disks are slow, since the votes would come too late for that election. Claims in the
+                // log show that every peer is at V0_6, and understands it.
                 if (ledTerm == log.term() && log.knowsClaims() && !isDiskSlow) {
                     voting.announceSteppingDown();
                 }

@@ -28,7 +28,10 @@ final class LeaderWatch {
     /** A proxy may reset every connection again and again, so a closing is believed only once in this time. */
     private static final long CLOSINGS_APART_MS = 15_000;
 
-    /** A timer that is later shows that this replica stood still itself. It then first reads what has come meanwhile. */
+    /**
+     * A timer that is later than this shows that this process was frozen. It then reads the heartbeats that have come
+     * meanwhile before it gives the leader up.
+     */
     private static final long OWN_STALL_MS = 50;
 
     private final Loop loop;
@@ -79,7 +82,7 @@ final class LeaderWatch {
         gaveUpMs = loop.nowMs();
     }
 
-    /** Its own time as leader is no gap. */
+    /** It hears no leader while it leads, and that time must not count as a silence which lengthens its timeout. */
     void onElected() {
         expectsMore = false;
     }
@@ -131,7 +134,10 @@ final class LeaderWatch {
         }
     }
 
-    /** A leader that hears nobody is still heard, so its silence begins only as it steps down. */
+    /**
+     * The leader says that it has stepped down. One that can send but not receive is heard until then, so without this
+     * its followers would only now begin to count its silence.
+     */
     void onLeaderSteppedDown() {
         if (isFollowing.getAsBoolean() && loyalForMs() > 0) {
             giveUpNow();

@@ -175,7 +175,8 @@ final class Replication {
 
     void sendAppend(int to, AppendEntriesRequest request) {
         if (!request.getLogEntries().isEmpty() && !member.counts(to)) {
-            // With its own mark uncommitted at the end of the longest log, it couldn't stand and no other could win.
+            // A follower that is out gets no entries. If it alone got the uncommitted mark that excludes it, it would
+            // have the longest log and be unable to stand, and no other replica could get its vote.
             transmit(to, RaftCodec.shortened(request, 0, 0));
         } else if (needsReleased(request)) {
             sendSnapshot(

@@ -12,7 +12,10 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.ShardLog;
 
-/** Screens the messages of elections, so that none goes against the restart rule or a quorum mark, and no lease goes untold. */
+/**
+ * Screens the messages of elections, so that none goes against the restart rule or a quorum mark, and each vote says
+ * how long an earlier leader's lease may still last.
+ */
 final class Voting {
 
     private final RaftMember member;
@@ -79,7 +82,8 @@ final class Voting {
             case TriggerLeaderElectionRequest request -> handleIfMayElect(request, log.last());
             case PreVoteResponse response when response.isGranted() && !mayStandWith(from) -> {}
             case VoteResponse response when response.isGranted() && !mayStandWith(from) -> {}
-            // The library stands as soon as a higher term makes it forget its leader, which may be well.
+            // A higher term makes the library forget its leader and stand at once, even if that leader is healthy. So
+            // pre-votes count only once this replica has given the leader up itself.
             case PreVoteResponse response
             when response.isGranted() -> {
                 if (watch.loyalForMs() <= 0 && !elections.defersToCandidate()) {

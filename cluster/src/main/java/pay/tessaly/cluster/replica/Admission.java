@@ -13,7 +13,7 @@ import pay.tessaly.cluster.store.FolderState;
 import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.ShardLog;
 
-/** How a starting {@link Voter} gets into its group: it claims its slot, probes its peers, and takes their reports to its {@link RestartGuard}. */
+/** How a starting {@link Voter} gets into its group: it claims its replica id, probes its peers, and takes their reports to its {@link RestartGuard}. */
 final class Admission implements RestartGuard.Sources {
     /** A peer that is up has answered this long after another did. */
     private static final long ABSENT_ANSWER_MS = 1000;
@@ -35,20 +35,21 @@ final class Admission implements RestartGuard.Sources {
     private boolean isRetired;
 
     /** What a voter shares with its admission. */
-    record Seat(int replicaId, ShardLog log, Claim claim, PeerLink peers, RollCall roll, ContinuityWatch continuity) {}
+    record VoterParts(
+            int replicaId, ShardLog log, Claim claim, PeerLink peers, RollCall roll, ContinuityWatch continuity) {}
 
-    Admission(Reactor reactor, Replicas.Shared shared, Shard shard, Seat seat) {
+    Admission(Reactor reactor, Replicas.Shared shared, Shard shard, VoterParts voter) {
         this.reactor = reactor;
         this.shared = shared;
         shardId = shard.id();
-        replicaId = seat.replicaId;
-        claim = seat.claim;
-        peers = seat.peers;
-        roll = seat.roll;
-        continuity = seat.continuity;
+        replicaId = voter.replicaId;
+        claim = voter.claim;
+        peers = voter.peers;
+        roll = voter.roll;
+        continuity = voter.continuity;
         halt = new Halt(reactor.loop(), shared.lossConsent());
         guard = new RestartGuard(
-                seat.log,
+                voter.log,
                 reactor.loop().random().nextLong(),
                 shard.assignmentNumber(replicaId),
                 shard.replicas(),
@@ -63,7 +64,7 @@ final class Admission implements RestartGuard.Sources {
             claim.dropFolderId();
         }
         probes = new Probes(reactor.loop(), peers, replicaId, shard.replicas());
-        referee = new Referee(reactor, shared.lineage(), shardId, seat, guard, probes, archive::applies);
+        referee = new Referee(reactor, shared.lineage(), shardId, voter, guard, probes, archive::applies);
         LogPosition accepted = shared.lossConsent().take(shardId);
         guard.acceptLossBeyond(accepted);
         if (accepted != null) {
@@ -84,7 +85,10 @@ final class Admission implements RestartGuard.Sources {
         reactor.view().awaitedNodes().remove(shardId);
     }
 
-    /** If most are silent, none is named, since going on without one would start nothing. */
+    /**
+     * Tells the operator which nodes this replica waits for. If most are silent it names none, since
+     * {@code start-without} for one of them would not start the shard.
+     */
     void publishAwaited() {
         List<Integer> silent = guard.silentPeers();
         if (silent.isEmpty() || silent.size() > Shard.minorityOf(shard().replicas())) {
@@ -138,8 +142,10 @@ final class Admission implements RestartGuard.Sources {
     }
 
     /**
-     * For a moment even a peer that is out is waited for. If this disk and the one that says so are both old, it has the rest. And the peer
-     * that vouches may have been replaced unawares, so it alone lets in no machine that the directory hasn't listed.
+     * Whether even a peer that is out must answer. It gets a moment to, because this disk and the one that says that it
+     * is out may both be old, and then only that peer has the later commits. It must always answer if the directory
+     * lists this node's name at another address. The one running peer may have been cut off and replaced without
+     * knowing, and could form a second majority with this machine.
      */
     private boolean waitsForAbsent() {
         return reactor.loop().nowMs() - firstReportMs < ABSENT_ANSWER_MS
@@ -173,7 +179,10 @@ final class Admission implements RestartGuard.Sources {
         return halt.shows(guard, shard());
     }
 
-    /** Nothing outside the cluster could show what the directory has lost, but for an archive. */
+    /**
+     * Whether the shard may serve without first comparing its state with the gateways' feeds: see
+     * {@link ContinuityWatch}. The directory always may, since no feed could show what it has lost.
+     */
     boolean isKnownWhole() {
         return shardId == Shard.DIRECTORY_ID || !hasPast() || archive.hasAllConfirmed();
     }
@@ -194,7 +203,10 @@ final class Admission implements RestartGuard.Sources {
         return archive.end();
     }
 
-    /** The directory saves the pause, so it can only ask for one. */
+    /**
+     * The pause of intake is a write to the directory. So the directory's own replicas ask for it and start at once, or
+     * it could never be saved.
+     */
     @Override
     public boolean requirePause() {
         return shared.lossConsent().requirePause(reactor.loop().nowMs()) || shardId == Shard.DIRECTORY_ID;

@@ -70,7 +70,8 @@ final class ArchiveFloor {
             askedMs = loop.nowMs();
             new Search(uplink.calls(loop, isWanted), uplink.epoch()).start();
         }
-        // The other shards could confirm nothing without a synchronous archive anyway.
+        // An operator may let a replica start without the store's answer. Under a synchronous archive only the
+        // directory does, since any other shard could confirm nothing until the store is back.
         boolean givesUp = orders.givesUpArchive()
                 && (shard == Shard.DIRECTORY_ID || uplink.setting().stage().trails())
                 && loop.nowMs() - askedMs > PATIENCE_MS;
@@ -121,7 +122,10 @@ final class ArchiveFloor {
                     () -> searchPages(base, pages.subList(0, pages.size() - 1)));
         }
 
-        /** It says what counted when it was made. More may have since, from the objects that were then under way. */
+        /**
+         * The last object says how far each shard was stored when it was made. Objects that were still being uploaded
+         * then may go further, so they are read too.
+         */
         private void takeLast(Base.Name base, long number, LogObject last) {
             LogPosition counted = last.counted().stream()
                     .filter(each -> each.shard() == shard)

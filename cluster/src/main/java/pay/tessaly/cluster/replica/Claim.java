@@ -10,16 +10,17 @@ import pay.tessaly.cluster.store.Holder;
 import pay.tessaly.cluster.store.ShardLog;
 
 /**
- * Ties a slot to one run of one replica. A name, an address and even a data folder can be in two places at once, so every start
- * makes a new voter. It claims its slot with a number above all earlier ones. Every message carries the highest claims that its
- * sender knows, and a replica that has heard of a claim counts no earlier holder of that slot again. Since V0_6.
+ * Ties a replica id to one run of one node. A name, an address and even a data folder can be in two places at once, so
+ * every start makes a new voter. It claims its replica id with a number above all earlier ones. Every message carries
+ * the highest claims that its sender knows, and a replica that has heard of a claim counts no earlier holder of that
+ * replica id again. Since V0_6.
  *
- * <p>The {@link RestartRule} takes only reports that were made in the knowledge of this claim. So by the time the new holder takes
- * part, its peers have shut the old one out and saved that, and have told it all that the old one did. To the shard the old holder
- * has then crashed, whether or not its process lives.
+ * <p>The {@link RestartRule} takes only reports that were made in the knowledge of this claim. So by the time the new
+ * holder takes part, its peers have shut the old one out and saved that, and have told it all that the old one did. To
+ * the shard the old holder has then crashed, whether or not its process lives.
  *
- * <p>Since V0_7, peers also save which data folder made each claim: see {@link Holder}. A folder that was set aside while another
- * held its slot lacks what that one acknowledged, and learns so when it returns.
+ * <p>Since V0_7, peers also save which data folder made each claim: see {@link Holder}. A folder that was set aside
+ * while another held its replica id lacks what that one acknowledged, and learns so when it returns.
  */
 final class Claim {
     /** What every holder has below V0_6, until it next starts. */
@@ -63,7 +64,7 @@ final class Claim {
         return own == log.claim(replicaId);
     }
 
-    /** Whether another run has claimed the slot since. */
+    /** Whether another run has claimed the replica id since. */
     boolean isLost() {
         return isMade() && !holds();
     }
@@ -72,7 +73,7 @@ final class Claim {
         return own;
     }
 
-    /** The id by which peers tell this folder from another in the same slot. It is 0 below V0_7. */
+    /** The id by which peers tell this folder from another of the same replica. It is 0 below V0_7. */
     long folder() {
         if (log.holder(replicaId).folder() == 0
                 && reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_7)) {
@@ -88,7 +89,7 @@ final class Claim {
         }
     }
 
-    /** The log has reached its floor, so it has whatever an earlier holder of the slot helped to commit. */
+    /** The log has reached its floor, so it has whatever an earlier holder of the replica id helped to commit. */
     void onFloorReached() {
         if (holds() && folder() != 0) {
             log.setHolder(replicaId, new Holder(folder(), own, 0));
@@ -99,14 +100,15 @@ final class Claim {
         isDisplaced |= number > log.holder(replicaId).claim();
     }
 
-    /** Whether a peer has said that another folder claimed the slot since this one last caught up. */
+    /** Whether a peer has said that another folder claimed the replica id since this one last caught up. */
     boolean isDisplaced() {
         return isDisplaced;
     }
 
     /**
-     * Takes an answer to a probe from before the claim, and makes the claim once it is likely to succeed. No safety rests on that.
-     * It only keeps a newcomer that few of its peers accept from unseating a holder that serves.
+     * Takes an answer to a probe from before the claim, and makes the claim once it is likely to succeed. That wait is
+     * only for availability: a newcomer that few peers accept would shut out the holder that serves, and then be unable
+     * to start itself.
      */
     void onAnswer(int from, Report report, Shard shard, IntPredicate isAbandoned) {
         answers.put(from, report);
@@ -123,7 +125,8 @@ final class Claim {
 
     /** Whoever hears of the new number forgets what this replica has reported so far. */
     void renew() {
-        // The time only spares it from losing to a dead run's claim that no peer has told of.
+        // A dead run's higher claim may still be on its way to a peer, and this replica would have to start again.
+        // Counting from the clock makes that rare. Safety doesn't depend on it.
         long count = Math.max(
                 (log.claim(replicaId) >> RANDOM_BITS) + 1, reactor.loop().wallMs() / 1000);
         own = (count << RANDOM_BITS) + reactor.loop().random().nextLong(1L << RANDOM_BITS);
@@ -131,8 +134,8 @@ final class Claim {
     }
 
     /**
-     * Carries on for the slot's last host, which has retired with this claim. Returns false if a later one is known. One that isn't
-     * known yet shuts this replica out, as it would have that host.
+     * Takes over the claim of the replica's last host, which has retired. Returns false if a later claim is known. If a
+     * later one turns up, it shuts this replica out, as it would have that host.
      */
     boolean succeed(long lastHosts) {
         if (lastHosts < (isMade() ? predecessor : log.claim(replicaId))) {

@@ -19,19 +19,27 @@ import pay.tessaly.cluster.store.QuorumMark;
 import pay.tessaly.cluster.store.ShardLog;
 
 /**
- * Keeps one replica's {@link Continuity}. It starts in doubt, and is assured once so many peers are that the rest can't have committed
- * anything alone. Otherwise it takes its leader's verdict. Nothing is saved, since a start of all replicas raises the doubt again.
+ * Keeps one replica's {@link Continuity}. If most replicas start together, all may be on old snapshots, and the shard
+ * could charge again for payments that it has forgotten. So it holds requests back until it has compared its state with
+ * the gateways' feeds.
+ *
+ * <p>A replica starts in doubt. It is assured once so many peers are assured that the rest can't have committed
+ * anything alone. Otherwise it takes its leader's verdict. Nothing is saved, since a start of all replicas raises the
+ * doubt again.
  */
 final class ContinuityWatch implements Continuity {
     private static final Logger LOG = LoggerFactory.getLogger(ContinuityWatch.class);
 
-    /** With an election, less than a router waits for an answer. */
+    /**
+     * How long a comparison counts as about to end. Together with an election, it is less than a router waits for an
+     * answer.
+     */
     private static final long IMMINENT_MS = 2500;
 
     private static final long WATCHED_MS = 20_000;
     private static final long OVERDUE_MS = 60_000;
 
-    /** A word is repeated at each tick while it holds. */
+    /** How long a peer's message counts. The peer repeats it at each tick while it is true. */
     private static final long WORD_STANDS_MS = 1000;
 
     private static final long NEVER = Long.MIN_VALUE / 2;
@@ -98,7 +106,10 @@ final class ContinuityWatch implements Continuity {
         this.shard = shard;
     }
 
-    /** The slot's last host has handed over all its promises. If that was in doubt itself, this replica's doubt counts in its place. */
+    /**
+     * The replica's last host has handed over its log and its term. If that host was in doubt, this replica's doubt
+     * counts as a restart's would.
+     */
     void succeed(HandoffState lastHost) {
         hasOnlyMoved = lastHost.wasAssured() && !hasStarted;
     }
@@ -133,7 +144,10 @@ final class ContinuityWatch implements Continuity {
         return hasStarted;
     }
 
-    /** A peer that is given up may have made commits that only old disks had too. */
+    /**
+     * Raises the doubt again. The peer that an operator has given up may have been the only one with the latest
+     * commits, if the other disks are old.
+     */
     void onForcedStart() {
         assuredPeers.clear();
         if (isAssured()) {
@@ -196,7 +210,8 @@ final class ContinuityWatch implements Continuity {
             needOperator();
         }
         if (state != State.ASSURED) {
-            // Only a leader spreads a finding, so that a follower which missed its end can't bring it back.
+            // Only a leader announces a loss. A follower may have missed that an operator accepted it, and would make
+            // the shard refuse requests again.
             broadcast(isBroken() && !leads ? State.DOUBTED : state);
         }
     }
@@ -274,8 +289,9 @@ final class ContinuityWatch implements Continuity {
     }
 
     /**
-     * A replica that has run on may have lagged, so it falls into doubt too once a majority has. Moved replicas don't count, or two
-     * moves within a second would hold the shard's payments until every feed is compared.
+     * A replica that never stopped may have missed the last commits, so it falls into doubt too once a majority is in
+     * doubt. Replicas that have only moved don't count towards that. Else two moves within a second would hold the
+     * shard's payments until every feed is compared.
      */
     private void onDoubt(int from, long id, boolean isGapKnown, boolean hasMoved) {
         if (!hasMoved) {

@@ -12,10 +12,16 @@ import pay.tessaly.cluster.store.LogPosition;
 final class Halt {
     private static final Logger LOG = LoggerFactory.getLogger(Halt.class);
 
-    /** A replica whose log was damaged says so until it has heard that a peer has the rest, so a first halt may pass. */
+    /**
+     * A replica whose log was cut short reports itself as damaged until it hears that a peer has the rest. So a halt
+     * may end by itself, and is logged only after this many reports.
+     */
     private static final int REPORTS_TO_CONFIRM = 6;
 
-    /** A move's new host says so too, until it has the old host's log. */
+    /**
+     * A move's new host reports itself as damaged until it has the old host's log, so during a move a halt shows only
+     * after this long.
+     */
     private static final long HAND_OVER_MS = 10_000;
 
     private static final List<String> NUMBERS = List.of("none", "one", "two", "three", "four", "five");
@@ -59,7 +65,10 @@ final class Halt {
         return guard.isHalted() && (shard.switchedMove() == null || loop.nowMs() - sinceMs >= HAND_OVER_MS);
     }
 
-    /** No name is offered. Going on from what is left would fork the archived history, and a restore loses nothing. */
+    /**
+     * It doesn't offer {@code --accept-data-loss}. Going on from what is left would fork the archived history, and a
+     * restore loses nothing.
+     */
     private static void adviseRestore(RestartVerdict.Halt halt, Shard shard) {
         LOG.error(
                 """

@@ -9,14 +9,20 @@ import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.ShardStore;
 
 /**
- * A copy's claim to the assignment that moves to it. It asks the old host for its log until the shard can do without, and
- * works out what that log is {@link Worth}.
+ * A move's new host, from the switch until it has caught up. It asks the old host for its log and its term, and works
+ * out how much of the {@link RestartRule} that saves it: see {@link Worth}.
  */
 final class Heir {
     enum Worth {
-        /** Neither host has restarted, and this one has promised nothing yet. So it need ask nobody else. */
+        /**
+         * Neither host has restarted, and this one has yet to vote or acknowledge. The old host's state has all that
+         * the replica ever promised, so it starts without its peers' reports.
+         */
         ALL_PROMISES,
-        /** This copy has been on its disk since the switch. The two are as good as one replica that has restarted. */
+        /**
+         * This copy has been on its disk since the switch. With the old host's log it counts as one replica that has
+         * restarted, and asks its peers as that would.
+         */
         A_RESTART,
         /** The replica still counts as damaged, but if a loss is accepted, these entries are no part of it. */
         ENTRIES
@@ -27,8 +33,9 @@ final class Heir {
     private final BiConsumer<String, @Nullable LogPosition> onAnswer;
 
     /**
-     * Names this copy while it has yet to hold an assignment, or is 0. A replica that finds it in the switched move knows that
-     * the assignment has promised nothing since its last host retired, which no disk could tell it.
+     * Names this copy while it has yet to hold an assignment, or is 0. It is kept only in memory. If the switched move
+     * names it, this very run made the copy, so no earlier run on this node can have voted or acknowledged since the
+     * old host retired. A disk couldn't prove that, since it may be an old one.
      */
     private long ticket;
 

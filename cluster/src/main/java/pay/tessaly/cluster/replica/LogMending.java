@@ -68,8 +68,9 @@ final class LogMending {
                 "the log of shard {} is whole again, up to entry {}",
                 shard,
                 log.lost().index());
-        // A peer may now call itself sound on the strength of this log. Nobody may join that with a report of the short
-        // one.
+        // A peer whose log was cut short too may now report that it lacks nothing, because this log has the rest. A
+        // third replica must not combine that with this one's earlier report, or its floor would be too low. A new
+        // claim voids the earlier reports.
         claim.renew();
         log.regain(chain);
     }

@@ -47,14 +47,14 @@ final class PeerLink {
 
         static final List<Kind> ALL = List.of(values());
 
-        /** All others pass only between the holders of two slots. */
+        /** All others pass only between the holders of two replica ids. */
         static final Set<Kind> BEFORE_A_CLAIM = Set.of(PROBE, PROBE_VIA, FORWARD, REPORT);
     }
 
     /**
      * Whom a message is from.
      *
-     * @param holds whether it holds its slot, by all that is known here
+     * @param holds whether it holds its replica id, by all that is known here
      * @param knowsClaim whether it knew of this replica's claim
      */
     record Sender(int replicaId, boolean holds, boolean knowsClaim) {}
@@ -114,7 +114,7 @@ final class PeerLink {
     int readReplicaId(Decoder message) {
         int read = message.count();
         if (read >= replicas) {
-            throw MalformedException.unknown("slot", read);
+            throw MalformedException.unknown("replica id", read);
         }
         return read;
     }

@@ -35,15 +35,17 @@ import pay.tessaly.cluster.store.LogItem;
 import pay.tessaly.cluster.store.QuorumMark;
 
 /**
- * One spell as a shard's leader. It works in rounds: a batch of commands or, if there are none, a bare confirmation.
- * Whatever arrives before {@link RoundPacer} lets the next leave joins that, so batches grow with the load. A round also
- * serves the reads that came before it, and renews the lease from the moment it was sent.
+ * One spell as a shard's leader, from its first commit in a term until it stops leading. It works in rounds: a batch of
+ * commands or, if there are none, a bare confirmation. Whatever arrives before {@link RoundPacer} lets the next leave
+ * joins that, so batches grow with the load. A round also serves the reads that came before it, and renews the lease
+ * from the moment it was sent.
  *
- * <p>A confirmation may finish before an earlier batch. Its reads miss nothing by that, since a write is applied here before
- * it is acknowledged.
+ * <p>A confirmation may finish before an earlier batch. Its reads miss nothing by that, since a write is applied here
+ * before it is acknowledged.
  *
- * <p>If the role throws, its memory may be half changed. It is then given no more work and no lease, and the shard is handed
- * over. A request that throws fails alone at first, or a caller who repeats it could keep the shard without a leader.
+ * <p>If the role throws, its memory may be half changed. It is then given no more work and no lease, and the shard is
+ * handed over. A request that throws fails alone at first, or a caller who repeats it could keep the shard without a
+ * leader.
  */
 final class ProposalBatcher implements Leader {
     private static final int MAX_QUEUED_BATCHES = 16;
@@ -56,7 +58,10 @@ final class ProposalBatcher implements Leader {
     /** After a renewal that was late or lost. It isn't the disks that are slow then, and more messages would only add load. */
     private static final long RENEWAL_PAUSE_MS = 5000;
 
-    /** A spell in which a request has met a bug lasts at least this long. Its end frees whatever that request had taken. */
+    /**
+     * A spell in which a request has met a bug lasts at least this long. It then ends, so that whatever the failed
+     * request left half done in the leader's memory is dropped.
+     */
     private static final long LEAST_SPELL_MS = 10_000;
 
     private static final Answer BUG =
@@ -400,7 +405,10 @@ final class ProposalBatcher implements Leader {
         }
     }
 
-    /** One that is winding down counts as idle, so that it takes no second turn. */
+    /**
+     * A leader that is already handing the shard over counts as idle, so that it doesn't use up a second of the paced
+     * hand-overs.
+     */
     boolean isBusy() {
         return busy && afterRound == null;
     }
@@ -441,8 +449,9 @@ final class ProposalBatcher implements Leader {
     }
 
     /**
-     * Rounds that follow each other and take over half a lease leave gaps in it, and those that take a whole one leave nothing.
-     * A round that sticks on this node's disk after quick ones gets no renewal, since that would put off the election of a successor.
+     * Renews the lease by a message of its own. A round renews it only from when it was sent, so with slow disks the
+     * lease would lapse between rounds, and no call could leave for the gateway. If it is this node's own disk that has
+     * just got stuck, nothing is sent, since that would keep the followers from electing a successor.
      */
     private void renewBesideSlowRounds() {
         long sentMs = loop.nowMs();

@@ -13,8 +13,9 @@ import pay.tessaly.cluster.store.ShardLog;
 
 /**
  * Decides which {@link QuorumMark} a leader writes next. A follower that stays silent is taken out, so that the other
- * replicas can restart without it. That has a price: until it is back in, it can't stand in for one of them. So it is
- * taken out late, only once the {@link RollCall} finds it silent to all, and put back as soon as it answers anyone.
+ * replicas can restart without it. Until it is back in, its acknowledgements don't count, so the loss of another
+ * replica may stop the shard. So it is taken out late, only once the {@link RollCall} finds it silent to all, and put
+ * back as soon as it answers anyone.
  */
 final class QuorumKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(QuorumKeeper.class);
@@ -93,7 +94,10 @@ final class QuorumKeeper {
         return isAnswering(group, other) || roll.takesPart(other);
     }
 
-    /** An assignment's new host may have to wait until a majority of the others are in, so a move leaves that many. */
+    /**
+     * Whether a majority would still answer under this mark. During a move, a majority must also stay in without the
+     * replica that moves, or its new host could never start: see {@link RestartRule}.
+     */
     private boolean canGoOnUnder(QuorumMark mark, Consensus group, Shard shard) {
         Shard.Move move = shard.move();
         long answering = IntStream.range(0, shard.replicas())

@@ -14,7 +14,7 @@ final class Referee {
     private final Reactor reactor;
     private final LineageCheck lineage;
     private final int shardId;
-    private final Admission.Seat seat;
+    private final Admission.VoterParts voter;
     private final ShardLog log;
     private final RestartGuard guard;
     private final Probes probes;
@@ -25,30 +25,31 @@ final class Referee {
             Reactor reactor,
             LineageCheck lineage,
             int shardId,
-            Admission.Seat seat,
+            Admission.VoterParts voter,
             RestartGuard guard,
             Probes probes,
             BooleanSupplier hasArchive) {
         this.reactor = reactor;
         this.lineage = lineage;
         this.shardId = shardId;
-        this.seat = seat;
+        this.voter = voter;
         this.guard = guard;
         this.probes = probes;
         this.hasArchive = hasArchive;
-        log = seat.log();
+        log = voter.log();
         offers = new FloorOffers(log);
     }
 
     /**
-     * It must join no two histories. One that has caught up talks to no node of another. One that is behind may be from
-     * before a fork, and agree with both sides, so it compares them.
+     * Passes a message on between two peers that can't reach each other, unless they belong to different forks of the
+     * cluster's history. A replica that has caught up already refuses every node of another fork. One that is behind
+     * may be from before the fork, and so accept both, so it compares their histories first.
      */
     void forward(int from, int to, Decoder message) {
         Placement placement = reactor.view().placement();
         if (guard.hasReachedFloor()
                 || lineage.vouchesFor(placement.address(shardId, from), placement.address(shardId, to))) {
-            seat.peers().forward(to, message);
+            voter.peers().forward(to, message);
         }
     }
 
@@ -79,7 +80,7 @@ final class Referee {
         }
         FloorOffers.Offer offer = offers.onProbe(from, nonce);
         if (offer != null) {
-            log.whenDurable(() -> seat.peers().send(from, Kind.FLOOR, offer));
+            log.whenDurable(() -> voter.peers().send(from, Kind.FLOOR, offer));
         } else if (offers.needsEntry(from) && !batcher.isMarking()) {
             // The mark that is in force changes nothing.
             batcher.mark(log.mark());
@@ -89,13 +90,13 @@ final class Referee {
     private void report(int asker, int via, long nonce, long folder, BooleanSupplier leads) {
         guard.whenReportable(() -> {
             boolean vouches = guard.hasReachedFloor();
-            Report.Standing standing = seat.claim().isRequired()
+            Report.Standing standing = voter.claim().isRequired()
                     ? new Report.Standing(
                             vouches,
                             !log.isClaimDurable(asker),
                             guard.folder(),
                             log.applied(),
-                            seat.continuity().isAssured(),
+                            voter.continuity().isAssured(),
                             log.holder(asker).claimForeignTo(folder),
                             folder != 0 && folder != log.holder(asker).folder())
                     : Report.Standing.vouching(vouches && hasArchive.getAsBoolean());

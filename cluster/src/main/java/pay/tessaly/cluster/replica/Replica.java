@@ -98,7 +98,7 @@ final class Replica {
                 history -> shared.stateMachines().create(reactor.forLeaders(), shard(), history),
                 custody,
                 () -> running == null);
-        // A node hears of a new placement from its own copy of the directory.
+        // The directory's followers apply each entry at once, since their nodes learn of a new placement from them.
         Replay started = new Replay(
                 reactor.loop(),
                 store.log(),
@@ -124,7 +124,10 @@ final class Replica {
         }
     }
 
-    /** On the word of a peer that has applied this entry. It needs the records, and the group may have no leader until then. */
+    /**
+     * Applies the log as far as a peer has, without a leader. That peer needs the resulting records to repair its
+     * history, and the group may be unable to elect a leader until it has them.
+     */
     private void applyUpTo(LogPosition applied) {
         ShardLog log = store.log();
         // Each earlier entry of its term has committed with it.
@@ -154,7 +157,8 @@ final class Replica {
             voter = null;
             heir.stop();
         }
-        // The restart rule needs only the log, so it runs beside the replay. An heir may need a copy first.
+        // The restart rule needs only the log, so it runs beside the replay. A move's new host waits for the replay,
+        // since it may first have to copy the old host's state.
         boolean mayAskEarly = isReplaying && shard.switchedMove() == null;
         if ((stateMachine != null || mayAskEarly) && replicaId != Shard.NO_REPLICA_ID) {
             if (voter == null) {
@@ -195,8 +199,8 @@ final class Replica {
     }
 
     void tick() {
-        if (voter != null && voter.isUnseated()) {
-            rivalry.onUnseated();
+        if (voter != null && voter.hasLostClaim()) {
+            rivalry.onClaimLost();
             voter.retire();
             voter = null;
         }
@@ -264,7 +268,10 @@ final class Replica {
         applier.lendIfDue();
     }
 
-    /** Copies after which other replicas can vote come first. */
+    /**
+     * It waits while this node is busy with copies of whole states, since a replica can't vote until its copy has
+     * ended.
+     */
     private boolean mayRefill() {
         return isShort()
                 && running == null
@@ -361,7 +368,8 @@ final class Replica {
             store.copies().dropRuns();
             return;
         }
-        // A checkpoint may be waiting for its image, and the evictor for that checkpoint.
+        // The state is brought up to date before it is dropped. A checkpoint may be waiting for its image, and would
+        // otherwise hold up the evictor for good.
         guarded(requireNonNull(stateMachine)::current);
         if (closed) {
             return;

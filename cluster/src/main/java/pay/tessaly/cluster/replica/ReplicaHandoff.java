@@ -12,15 +12,19 @@ import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
 
 /**
- * Gets a moved assignment's {@link HandoffState} from its last host. With it the new host simply carries on, so a peer may fail
- * in the middle of a planned move. Without it, or if either host has restarted, the {@link RestartRule} applies: see {@link Heir}.
+ * Gets a moved assignment's {@link HandoffState} from its last host. With it the new host simply carries on, so a peer
+ * may fail in the middle of a planned move. Without it, or if either host has restarted, the {@link RestartRule}
+ * applies: see {@link Heir}.
  *
- * <p>Witnesses must know the new epoch first: one peer of a group of three, and two of five. Otherwise the old host could
- * come back from an old disk after it has answered, and make a second majority with the other peers. To start it has to
- * hear from every peer that is in, or from a leader whom a majority of them follow, and either way from a witness. If
- * that one has an old disk too, it needs the other's word to start, or the old host's. The witnesses and the old host must
- * have each other in, or the old host could start again without hearing from them, or they from its heir.
- * A witness must know of no loss of its own, or it may have taken the old host's word already.
+ * <p>The old host may come back on an old disk after it has answered, knowing nothing of the move, and form a second
+ * majority with peers that don't know of it either. So some peers, the <em>witnesses</em>, must learn the new epoch
+ * first: one in a group of three, and two in a group of five. To start, the old host must hear from every peer that is
+ * in, or from a leader whom a majority of them follow. Either way it hears from a witness, and is shut out. If that
+ * witness is on an old disk too, it can't start without a report from the other witness or the old host.
+ *
+ * <p>The witnesses and the old host must not have each other marked as out. Otherwise the old host could start without
+ * hearing from them, or they without hearing from the new host. A witness that knows of a loss of its own doesn't
+ * count, since it may already have started on the old host's report.
  */
 final class ReplicaHandoff {
     /** @param isCertain whether the old host had passed the restart rule when it retired */

@@ -25,8 +25,8 @@ record Report(long nonce, int term, LogPosition last, boolean damaged, Standing 
      * @param folder what speaks against its folder, until it reaches its floor. Only a folder of V0_7 can be known for a copy
      * @param committed the last entry that it knows to have committed
      * @param isAssured see {@link ContinuityWatch}
-     * @param foreignClaim the latest claim to the asker's slot that another folder made, or 0. Since V0_7
-     * @param lacksFolder whether it has yet to take the asker's folder for the slot's holder. Since V0_7
+     * @param foreignClaim the latest claim to the asker's replica id that another folder made, or 0. Since V0_7
+     * @param lacksFolder whether it has yet to take the asker's folder for the replica id's holder. Since V0_7
      */
     record Standing(
             boolean vouches,

@@ -58,13 +58,14 @@ record RestartEvidence(
     }
 
     /**
-     * A move that has yet to be cleared. Once it is, its assignment has been filled, even if a disk forgot.
+     * A move that has yet to be cleared. A move is cleared only when its new host has caught up. So if that host's disk
+     * is empty afterwards, it has lost data.
      *
      * @param isOwn whether it is to this replica's assignment
-     * @param newSeat the replica, if any, that has its new host already
+     * @param switchedReplicaId the replica, if any, that has its new host already
      * @param isForced whether it gave up on the old host, since an operator removed that
      */
-    record Move(boolean isOwn, int newSeat, boolean isForced) {
+    record Move(boolean isOwn, int switchedReplicaId, boolean isForced) {
         static final Move NONE = new Move(false, Shard.NO_REPLICA_ID, false);
     }
 
@@ -76,7 +77,7 @@ record RestartEvidence(
     }
 
     /**
-     * An operator's word.
+     * What an operator has allowed.
      *
      * @param abandoned the peers that are waited for no longer
      * @param acceptedBeyond the shard may go on in spite of a loss, as long as some log reaches this far

@@ -73,14 +73,18 @@ final class RestartGuard {
     }
 
     /**
-     * A folder that is new to its peers has them save its id before it takes part, so that the slot's earlier folder is doubted if it
-     * returns. One that halts never does, or putting the earlier folder back would no longer end the halt.
+     * Whether this folder asks its peers to save its id as the replica's holder. A new folder does so before it takes
+     * part, so that the earlier folder is doubted if it returns without the later commits. A folder that is halted
+     * never does, since the operator's remedy is to put the earlier folder back, and that must not be doubted.
      */
     boolean announcesFolder() {
         return announcesFolder;
     }
 
-    /** If so, the reports are gathered again. */
+    /**
+     * Whether a peer has yet to save this folder's id. If so, the reports are dropped, and only those made after it has
+     * saved the id count.
+     */
     private boolean mustAnnounceFolder() {
         boolean isNew = floor == null
                 && reports.values().stream()
@@ -132,7 +136,10 @@ final class RestartGuard {
         return new RestartEvidence(assignment % replicas, replicas, own, reports, setting, consent, archiveEnd);
     }
 
-    /** The entry covers all that this replica promised before it started, whatever the reports say. */
+    /**
+     * Takes a leader's entry as the floor. It covers every vote and acknowledgement of this replica's earlier runs, so
+     * no report is needed: see {@link FloorOffers}.
+     */
     void onOffer(FloorOffers.Offer offer) {
         if (offer.nonce() != nonce || hasReachedFloor() || mustAnnounceFolder()) {
             return;
@@ -159,7 +166,7 @@ final class RestartGuard {
         });
     }
 
-    /** Whether this disk has nothing to show for the assignment's past. */
+    /** Whether this disk has neither caught up under this assignment, nor been given the last host's log. */
     boolean isUnfilled() {
         return !hasReachedFloor() && log.filledAssignment() != assignment && !inherited;
     }
@@ -198,8 +205,9 @@ final class RestartGuard {
     }
 
     /**
-     * A leader may hold acknowledgements of entries that it has yet to sync, and commit them later, so it counts those. Any other
-     * replica has vouched for none of them, and may never get them onto its disk.
+     * A leader reports even the entries that it has yet to sync. It may hold the asker's old acknowledgement of them,
+     * and commit them with that later, so the asker's floor must cover them. Any other replica reports only what it has
+     * synced. It has acknowledged no more, and entries that never reach its disk could set a floor that no log reaches.
      */
     Report report(long askedWith, boolean leads, Report.Standing standing) {
         ShardLog.End end = leads ? log.end() : log.syncedEnd();
@@ -235,7 +243,7 @@ final class RestartGuard {
         return abandoned.contains(peer);
     }
 
-    /** The replica has a new host or holder, so the old one's word no longer counts. */
+    /** Drops a peer's report, since that replica has a new host or holder, whose log may differ. */
     void forget(int replicaId) {
         reports.remove(replicaId);
     }

@@ -18,22 +18,24 @@ import pay.tessaly.cluster.store.QuorumMark;
  * Keeps a replica whose disk was wiped or rolled back from helping to lose a commit. It can't always tell that this has
  * happened, so it assumes so at every start. {@link #decide} is a pure function, and {@link RestartGuard} acts on it.
  *
- * <p>Anything that it once acknowledged, and that was committed, is in a peer's log, as long as only a minority have lost data.
- * So it asks <em>all</em> its peers where their logs end, and takes the furthest as its floor. Until its own log gets there it
- * supports only candidates that have. It also takes the highest of their terms as one in which it has voted, so it never votes twice.
- * Its earlier run may even be alive elsewhere, so it makes a {@link Claim} first.
+ * <p>Anything that it once acknowledged, and that was committed, is in a peer's log, as long as only a minority have
+ * lost data. So it asks <em>all</em> its peers where their logs end, and takes the furthest as its floor. Until its own
+ * log gets there it supports only candidates that have. It also takes the highest of their terms as one in which it has
+ * voted, so it never votes twice. Its earlier run may even be alive elsewhere, so it makes a {@link Claim} first.
  *
- * <p>Three peers of four would not do, though every majority has one of them. The fourth may hold this replica's old vote or
- * acknowledgement, and complete a majority with it after the three have answered.
+ * <p>Three peers of four would not do, though every majority has one of them. The fourth may hold this replica's old
+ * vote or acknowledgement, and complete a majority with it after the three have answered.
  *
- * <p>There are two ways past a silent peer. The furthest fresh report may say that it is out: see {@link QuorumMark}. Its own log
- * can't excuse a peer, since an old disk may say that one is out which has long returned. Nor can peers that are starting too, since
- * all their disks may be old. And a running peer may have been replaced unawares, so its word helps only a group that still has a
- * majority for its last commit. Or a leader commits a new entry without either of them, which takes a group of five: see
- * {@link FloorOffers}.
+ * <p>There are two ways to start while a peer is silent. The first is that the furthest report says that the peer is
+ * out: see {@link QuorumMark}. Without a synchronous archive, that must also be the word of running replicas, since the
+ * disk of a starting one, this one included, may be an old one whose mark has long been lifted. Even a running replica
+ * may have been cut off and replaced without knowing, so a majority must also still have the last commit that was
+ * reported. The second way takes a group of five: a leader commits a new entry without this replica and the silent one.
+ * See {@link FloorOffers}.
  *
- * <p>If most disks are old, none of this can tell. Copies of files give themselves away, and halt the shard once they are
- * part of a doubted majority. Snapshots of volumes don't, but an archive can tell: unless a peer is known to be up to date, some log must reach the
+ * <p>If most disks are old, their reports agree with each other, and the shard would go on without its last commits. A
+ * folder whose files were copied has a broken seal, and halts the shard if most folders are doubted. A snapshot of a
+ * volume keeps its seal, so only an archive shows it: unless a peer is known to be up to date, some log must reach the
  * {@link ArchiveFloor}.
  */
 final class RestartRule {
@@ -134,7 +136,10 @@ final class RestartRule {
         return !hasPast() || !isLossCovered();
     }
 
-    /** A log that damage cut short knows how far it went. If a peer's goes that far, every floor will, and nothing is lost. */
+    /**
+     * A log that damage cut short knows how far it went. If a peer's log goes that far, every floor will too, so this
+     * replica need not count as damaged.
+     */
     private boolean isLossCovered() {
         return own.lost().equals(LogPosition.EMPTY)
                 || (hasEnoughReports()
@@ -142,7 +147,12 @@ final class RestartRule {
                                 .anyMatch(report -> !report.last().isBefore(own.lost())));
     }
 
-    /** A peer that vouches may have been replaced unawares. A silent one would know of that, and so would a synchronous archive. */
+    /**
+     * Whether the logs must be compared with the archive's end. They must if no peer is running, since all their disks
+     * may be old. A synchronous archive is also asked whenever a peer is silent. The running peer may have been cut off
+     * and replaced without knowing, and then only the silent peer and the archive have the commits that were made
+     * since.
+     */
     private boolean needsArchive() {
         return reports.values().stream().noneMatch(Report::vouches)
                 || (hasSynchronousArchive() && !peers().allMatch(reports::containsKey));
@@ -161,8 +171,10 @@ final class RestartRule {
     }
 
     /**
-     * A peer whose disk is full or hung shuts the last holder out only in its memory. It acknowledges nothing until it has saved that, so
-     * a replica that has its past needs only a majority to have saved it.
+     * Whether enough peers have this replica's {@link Claim} on disk. One that hasn't would accept the earlier holder
+     * again after a crash. But a peer whose disk is full or hung can't save it, and would keep this replica out for
+     * ever. That peer acknowledges nothing until it has saved the claim, so a replica that still has its data needs
+     * only a majority.
      */
     private boolean isClaimSaved() {
         long saved = reports.values().stream()
@@ -180,7 +192,11 @@ final class RestartRule {
         return isOut(peer) && (hasSynchronousArchive() || isVouchedOut(peer)) && hasMajorityForLastCommit();
     }
 
-    /** Those that are in made that commit by themselves. If too few have it now, a folder is empty or old, and its slot may be held elsewhere. */
+    /**
+     * Whether a majority, in undoubted folders, still has the last commit that any peer reported. If the silent peers
+     * were out, the others made that commit alone, and so must have it. If they don't, one of their folders is empty or
+     * old, and its original may be running elsewhere. Skipping a silent peer could then split the shard in two.
+     */
     private boolean hasMajorityForLastCommit() {
         LogPosition commit = reports.values().stream()
                 .map(report -> report.standing().committed())
@@ -197,7 +213,10 @@ final class RestartRule {
                 : report != null && !report.last().isBefore(entry);
     }
 
-    /** Whether so many running replicas have it out that the rest of those that are in can't have taken it back. */
+    /**
+     * Whether enough running replicas say that the peer is out. It takes so many that the remaining replicas are no
+     * majority, and so can't have committed the peer's return without them.
+     */
     private boolean isVouchedOut(int peer) {
         List<List<Integer>> words = reports.entrySet().stream()
                 .filter(each -> each.getValue().vouches() || setting.running().contains(each.getKey()))
@@ -218,11 +237,16 @@ final class RestartRule {
                 .isPresent();
     }
 
-    /** An old disk catches up from a whole shard. But once a peer is lost or given up, it may be the only one that had that peer's commits. */
+    /**
+     * The replicas that count towards a halt for lost data. An old folder usually doesn't, since it catches up from the
+     * others. It does once a peer's data is lost or given up: some commits may have been only on that peer, and on the
+     * old folder before it went back.
+     */
     private List<Integer> findDamaged() {
         List<Integer> withOld = replicasThat(each ->
                 isKnownOld(each) || (countsAsDamaged(each) && !furthestMark().saysOut(each)));
-        boolean isAnyLost = withOld.stream().anyMatch(each -> each != move.newSeat() && countsAsDamaged(each));
+        boolean isAnyLost =
+                withOld.stream().anyMatch(each -> each != move.switchedReplicaId() && countsAsDamaged(each));
         boolean givesUp = (move.isForced() || isAnyLost || !abandoned.isEmpty()) && !hasSynchronousArchive();
         return givesUp && withOld.size() > Shard.minorityOf(replicas) ? withOld : replicasThat(this::countsAsDamaged);
     }
@@ -238,7 +262,10 @@ final class RestartRule {
                 : report != null && report.standing().isOld();
     }
 
-    /** A mark excuses none of these: if most are doubted, the log that says that one is out may be from before its return. */
+    /**
+     * It counts even if a mark says that it is out. If most folders are doubted, that mark may be from an old log, and
+     * the replica may have returned and acknowledged commits since.
+     */
     private boolean isDoubted(int replicaId) {
         Report report = reports.get(replicaId);
         boolean lacksData = replicaId == self ? isDamaged() : report != null && report.damaged();
@@ -252,9 +279,12 @@ final class RestartRule {
                 : report != null && report.standing().folder() == FolderState.COPY;
     }
 
-    /** No commit rests on one that is out. One that was abandoned has lost whatever it had. */
+    /**
+     * Whether commits may have been lost with this replica's data. None was if it is out, since no commit has counted
+     * on it since. A silent one that isn't out has been given up by an operator, and so has all that it had.
+     */
     private boolean countsAsDamaged(int replicaId) {
-        if (replicaId == move.newSeat() && furthestMark().saysOut(replicaId)) {
+        if (replicaId == move.switchedReplicaId() && furthestMark().saysOut(replicaId)) {
             return false;
         }
         Report report = reports.get(replicaId);
@@ -266,7 +296,11 @@ final class RestartRule {
                 && !(isOut(replicaId) && furthestMark().saysOut(replicaId));
     }
 
-    /** This log's own word excuses no report. It only keeps a move that waited for its new host from counting as a lost disk. */
+    /**
+     * The mark in the furthest log, which may be this replica's own. An old disk may hold a stale mark, so this never
+     * lets a silent peer be skipped. It only keeps the empty new host of a replica that is out from counting as a lost
+     * disk.
+     */
     private QuorumMark furthestMark() {
         return reports.values().stream()
                 .filter(report ->
@@ -277,9 +311,11 @@ final class RestartRule {
     }
 
     /**
-     * The assignment's old host may be running on, and saying that a peer is out. If a new host helped to bring that peer back,
-     * a replica whose old disk had forgotten the move would believe the old host. So a majority must learn of the move while
-     * they are in: one of them keeps its disk, and can't be skipped.
+     * Whether a move's new host must wait until a majority of its peers are in the quorums. The old host may still be
+     * running, with a mark which says that a peer is out. Suppose that the new host helped to bring that peer back, and
+     * another replica then started on an old disk that knows nothing of the move. That one would believe the old host,
+     * skip the peer, and miss its commits. If a majority learns of the move while they are in, one of them keeps its
+     * disk and can't be skipped.
      */
     private boolean mustWaitForOthersToBeIn() {
         return move.isOwn()

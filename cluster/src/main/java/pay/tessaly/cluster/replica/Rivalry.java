@@ -7,7 +7,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
 
 /**
- * Ends a contest for a slot. A replica that loses its {@link Claim} starts again, since the winner may be a dead run whose message
+ * Ends a contest for a replica id. A replica that loses its {@link Claim} starts again, since the winner may be a dead run whose message
  * was slow. But two live processes behind one address, which the directory can't tell apart, would then take turns for ever. The
  * older is the first to lose often enough, and stops.
  *
@@ -32,7 +32,7 @@ final class Rivalry {
         this.shard = shard;
     }
 
-    void onUnseated() {
+    void onClaimLost() {
         long nowMs = reactor.loop().nowMs();
         losses = nowMs - lostMs > FORGOTTEN_MS ? 1 : losses + 1;
         lostMs = nowMs;

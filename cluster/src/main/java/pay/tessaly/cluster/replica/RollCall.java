@@ -65,7 +65,7 @@ final class RollCall {
 
     /** @param misses the peers that this replica has a reason to ask about */
     void tick(IntPredicate misses) {
-        // While this replica stood still, it called nobody.
+        // While this process was frozen it called nobody, so that time doesn't count as a peer's silence.
         long passedMs = Math.min(loop.nowMs() - tickedMs, FRESH_MS);
         tickedMs = loop.nowMs();
         List<Integer> missed = others(misses);
@@ -115,7 +115,10 @@ final class RollCall {
                 && answering.stream().allMatch(id -> freshAnswerOf(id).silent.contains(other));
     }
 
-    /** Whether anyone has just heard that it takes part. One that is starting has yet to see the mark that may show it a fork. */
+    /**
+     * Whether anyone has just heard that it takes part. One that is still starting must stay out, since it learns from
+     * that mark whether it has applied entries that the shard went on without.
+     */
     boolean takesPart(int other) {
         return saysItTakesPart(other)
                 || !others(id -> freshAnswerOf(id).takingPart.contains(other)).isEmpty();

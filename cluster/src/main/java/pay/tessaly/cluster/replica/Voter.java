@@ -29,7 +29,10 @@ final class Voter implements Consensus.Owner {
     /** An election takes less. A replica that has had no leader for longer gains nothing by waiting to stop. */
     private static final long LEADERLESS_MS = 3000;
 
-    /** How long a leader's word stands that this replica is out, or may stop. It is repeated while it holds. */
+    /**
+     * How long this replica believes a leader's message that it is out, or may stop. The leader repeats it while it is
+     * true.
+     */
     private static final long WORD_STANDS_MS = 500;
 
     private final Reactor reactor;
@@ -76,7 +79,7 @@ final class Voter implements Consensus.Owner {
         mending = new LogMending(reactor, log, claim, shardId, replica::copyFrom);
         continuity = new ContinuityWatch(reactor, peers, log, claim, shared, shard);
         admission = new Admission(
-                reactor, shared, shard, new Admission.Seat(replicaId, log, claim, peers, roll, continuity));
+                reactor, shared, shard, new Admission.VoterParts(replicaId, log, claim, peers, roll, continuity));
         guard = admission.guard();
         ledMs = reactor.loop().nowMs();
         excludedUntilMs = ledMs;
@@ -125,8 +128,8 @@ final class Voter implements Consensus.Owner {
         return left != null && mayTell && continuity.isAssured() ? left.assured() : left;
     }
 
-    /** Whether another run has claimed its slot. It then takes no part any more. */
-    boolean isUnseated() {
+    /** Whether another run has claimed its replica id. It then takes no part any more. */
+    boolean hasLostClaim() {
         return claim.isLost() && !peers.isReplaced();
     }
 
@@ -162,7 +165,8 @@ final class Voter implements Consensus.Owner {
         if (stateMachine != null) {
             consensus = new Consensus(replicaId, shard().replicas(), reactor.loop(), log, this);
             if (hasTakenPart) {
-                // The directory's report would go on naming a leader that has just died.
+                // Tells the router that no leader is known. Else it would go by the directory, which may still name one
+                // that has just died.
                 reactor.view().witness(shardId, Shard.NO_REPLICA_ID);
             } else if (!continuity.isAssured() && electsEarly()) {
                 consensus.expectNoLeader();
@@ -172,7 +176,11 @@ final class Voter implements Consensus.Owner {
         }
     }
 
-    /** A replica that told of its doubt only after its replay would put a shard that has compared meanwhile into doubt again. */
+    /**
+     * Whether it exchanges {@link ContinuityWatch} messages. It does so already while it replays its log. If its peers
+     * heard of its doubt only after that, they might have compared the feeds meanwhile, and would hold payments back to
+     * do so again.
+     */
     private boolean keepsContinuity() {
         return consensus != null || (continuity.hasStarted() && !hasTakenPart);
     }
@@ -218,7 +226,7 @@ final class Voter implements Consensus.Owner {
             prepareToStop();
         }
         if (batcher != null) {
-            // A duty that meets damage stops the replica there and then.
+            // If a duty meets a damaged record, the replica stops inside this call, and the batcher is null after it.
             batcher.tick();
         }
         if (batcher != null && consensus != null) {
@@ -228,11 +236,15 @@ final class Voter implements Consensus.Owner {
                 reactor.view().shortDisks().announce(shardId);
             }
         }
-        // A short leader would have to ask its peers for every old record.
+        // A replica that still lacks part of its history asks not to be made leader, since it would have to fetch every
+        // old record from a peer.
         handOver.tell(peers, shared.warmUp().holdsBack() || (stateMachine != null && replica.isShort()));
     }
 
-    /** The count of a dead leader's silence starts before it has a successor. */
+    /**
+     * Whether the {@link RollCall} should ask about this peer. With no leader it asks about all, so that the wait to
+     * take a dead leader out doesn't begin only when its successor is elected.
+     */
     private boolean misses(int other) {
         return consensus != null && (consensus.isLeader() ? quorum.misses(consensus, other) : !hasLeader());
     }
@@ -259,7 +271,10 @@ final class Voter implements Consensus.Owner {
         log.mark().absences().forEach(absence -> peers.send(absence.replicaId(), Kind.EXCLUDED, _ -> {}));
     }
 
-    /** A successor that was asked to stand waits for no lease, so none may be left. */
+    /**
+     * A replica that is handed the shard calls the gateway at once. So this leader keeps it until any earlier leader's
+     * lease has ended, or two could send the same call.
+     */
     private void considerHandingOver(ProposalBatcher current, Consensus group) {
         if (group.earlierLeaseLeftMs() > 0) {
             return;

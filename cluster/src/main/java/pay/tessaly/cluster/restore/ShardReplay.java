@@ -220,7 +220,10 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
         }
     }
 
-    /** Another cluster's history differs from some position on, even if it is a predecessor's. */
+    /**
+     * How much history an earlier replay has fetched. It is empty if that was of another cluster, even a predecessor,
+     * whose history differs from some position on.
+     */
     private OptionalLong fetchedUpTo() {
         Decoder in = Format.RESTORE.read(disk, file("fetched"));
         return in != null && in.number() == cluster.names().clusterId()

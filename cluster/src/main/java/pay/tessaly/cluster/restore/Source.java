@@ -13,7 +13,8 @@ import pay.tessaly.cluster.placement.Placement;
 /**
  * What a restore reads: the newest epoch that is complete, or has a cut.
  *
- * @param cut null if the cluster waited for that epoch, which then agrees wherever it ends
+ * @param cut null if that epoch is synchronous. Nothing left a shard before it was stored, so the shards agree with
+ *     each other wherever their logs end
  * @param newest the archive's setting, as the store last heard of it
  * @param isComplete whether it has all that the cluster confirmed, as far as the store knows
  */

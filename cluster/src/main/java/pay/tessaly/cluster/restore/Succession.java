@@ -54,7 +54,8 @@ public final class Succession {
                 choices.add(choice + "  (" + failure.getMessage() + ")");
             }
         }
-        // With the wrong secret at hand, the only one that can be read is a neighbour's. So it must be named.
+        // If some archive here can't be read, the operator may have the wrong secret, and the only readable one may be
+        // another cluster's. So that one is restored only if it is named.
         if (meant.size() == 1 && (folder != null || unreadable.isEmpty())) {
             return meant.getFirst();
         }
@@ -81,7 +82,10 @@ public final class Succession {
         return store.find(mark, Mark::read).map(found -> new Names(found.by()));
     }
 
-    /** The nodes have tested their store, but this may be a copy in another. */
+    /**
+     * A store that ignores put-if-absent would let two standbys both be promoted. The old nodes tested theirs, but the
+     * archive may have been copied to another.
+     */
     public void requireConditionalWrites(ArchivedCluster old) {
         Mark opened = mark(old.names().clusterId());
         store.putIfAbsent(old.names().opened(), opened);
@@ -93,7 +97,8 @@ public final class Succession {
     /** Returns once the old cluster can confirm nothing more, and start no write to the gateway. */
     public void fence(ArchivedCluster old, long newClusterId) {
         store.putIfAbsent(old.names().sealed(), mark(newClusterId));
-        // Also if it was sealed already: no clock but this one can say how long ago that was.
+        // It waits even if the seal was there already. The seal's time is by another machine's clock, so it can't prove
+        // that the old nodes' leases have ended.
         store.foreground().sleep(Mark.LEASE_OVER_EVERYWHERE_MS);
     }
 

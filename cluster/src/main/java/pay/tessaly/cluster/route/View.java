@@ -45,7 +45,7 @@ public final class View {
         return known != null;
     }
 
-    /** The newest that this node has saved. Its replicas take their seats only from this. */
+    /** The newest that this node has saved. Its replicas take their assignments only from this. */
     public Placement placement() {
         return requireNonNull(known).placement;
     }

@@ -5,10 +5,10 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 
 /**
- * The data folder that last took part under a slot in its present epoch, as one replica knows it. Since V0_7.
+ * The data folder that last took part under a replica id in its present epoch, as one replica knows it. Since V0_7.
  *
- * @param folder a random id that the folder chose for this slot, or 0 if none is known
- * @param claim that folder's latest claim. For the replica's own slot, it is the latest under which it caught up
+ * @param folder a random id that the folder chose for this replica id, or 0 if none is known
+ * @param claim that folder's latest claim. For the replica itself, it is the latest under which it caught up
  * @param foreignClaim the latest claim that any other folder made, or 0
  */
 public record Holder(long folder, long claim, long foreignClaim) implements Encodable {

@@ -141,7 +141,10 @@ final class LogState implements Encodable {
         }
     }
 
-    /** A slot that has moved is rightly on another folder. */
+    /**
+     * A new epoch forgets the holder. A replica that has moved is in another folder by design, which must not be
+     * doubted for that.
+     */
     void setEpoch(int replicaId, int epoch) {
         epochs[replicaId] = epoch;
         holders.set(replicaId, Holder.UNKNOWN);

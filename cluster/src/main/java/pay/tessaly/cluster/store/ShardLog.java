@@ -68,7 +68,7 @@ public final class ShardLog {
         }
     }
 
-    /** The highest claim to a slot that this replica has heard of, or 0. It names the run that holds the slot. */
+    /** The highest claim to a replica id that this replica has heard of, or 0. It names the run that holds that id. */
     public long claim(int replicaId) {
         return state.claims[replicaId];
     }
@@ -98,7 +98,7 @@ public final class ShardLog {
         }
     }
 
-    /** Whether the slot's claim and its holder are both on disk. */
+    /** Whether the replica id's claim and its holder are both on disk. */
     public boolean isClaimDurable(int replicaId) {
         return wal.isDurable(claimsUpTo[replicaId]);
     }

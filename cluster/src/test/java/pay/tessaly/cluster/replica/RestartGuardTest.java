@@ -163,7 +163,7 @@ class RestartGuardTest {
         assertThat(new RestartGuard(log, NONCE, ASSIGNMENT + 1, 3, new Alone())
                         .report(1, false, STARTING)
                         .damaged())
-                .as("in another seat")
+                .as("in another assignment")
                 .isTrue();
     }
 

@@ -38,12 +38,12 @@ public final class Budgets implements Topic<CallCounts> {
     private final View view;
     private final ScatterGather tree;
     private final String self;
-    private final IntFunction<Lease> declared;
+    private final IntFunction<BudgetLease> declared;
     private final AtomicLong openCalls = new AtomicLong();
     private final Map<Integer, Rounds> byPlace = new ConcurrentHashMap<>();
 
     /** @param declared by a gateway's place. Any reactor may call it */
-    public Budgets(Loop first, View view, ScatterGather tree, String self, IntFunction<Lease> declared) {
+    public Budgets(Loop first, View view, ScatterGather tree, String self, IntFunction<BudgetLease> declared) {
         loop = first;
         this.view = view;
         this.tree = tree;
@@ -88,7 +88,7 @@ public final class Budgets implements Topic<CallCounts> {
             }
         }
 
-        void run(Ratekeeper own, Lease lease, long lastMs) {
+        void run(Ratekeeper own, BudgetLease lease, long lastMs) {
             long nowMs = loop.nowMs();
             if (!own.equals(keeper) || nowMs - neededMs > RateController.STRAYS_FOR_MS) {
                 return;
@@ -102,7 +102,7 @@ public final class Budgets implements Topic<CallCounts> {
                 absent.addAll(asked);
                 result.answered().forEach(absent::remove);
                 callAbsent();
-                Lease most = declared.apply(place)
+                BudgetLease most = declared.apply(place)
                         .times(
                                 mayAbsentLead()
                                         ? Math.max(1.0, nodes) / members().size()
@@ -115,7 +115,8 @@ public final class Budgets implements Topic<CallCounts> {
                 // shares.
                 boolean waits = lastMs == Long.MIN_VALUE
                         || (heardMostMs < nowMs && nowMs < heardMostMs + GatewayBudget.OWNERLESS_MS);
-                Lease next = waits ? lease : own.next(result.answer(), nodes, areMost(nodes), nowMs - lastMs, most);
+                BudgetLease next =
+                        waits ? lease : own.next(result.answer(), nodes, areMost(nodes), nowMs - lastMs, most);
                 loop.schedule(Math.max(0, nowMs + ROUND_MS - loop.nowMs()), () -> run(own, next, nowMs));
             });
         }
@@ -159,7 +160,7 @@ public final class Budgets implements Topic<CallCounts> {
         }
         Rounds rounds = byPlace.computeIfAbsent(question.count(), Rounds::new);
         rounds.keeper = question.text().compareTo(self) < 0 ? null : rounds.keeper;
-        CallCounts report = rounds.budget.renew(Lease.read(question), loop);
+        CallCounts report = rounds.budget.renew(BudgetLease.read(question), loop);
         return List.of(then -> then.accept(report));
     }
 

@@ -8,7 +8,7 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.engine.admission.CallCounts.Count;
 
 /**
- * One node's share of one gateway's budget, which all its reactors spend. It sends calls at the rates of its {@link Lease}, from fair lanes,
+ * One node's share of one gateway's budget, which all its reactors spend. It sends calls at the rates of its {@link BudgetLease}, from fair lanes,
  * and admits work by two rules. The queue rule refuses work that would wait too long for the gateway's rate. The window rule refuses work
  * whose lane owes more than the gateway has shown that it can soon serve.
  *
@@ -44,7 +44,7 @@ public final class GatewayBudget {
     /** A node that needs an owner, and has heard of none for this long, becomes it. */
     static final long OWNERLESS_MS = 3000;
 
-    private final Supplier<Lease> declared;
+    private final Supplier<BudgetLease> declared;
     private final Runnable findOwner;
     private final AtomicLong openOnNode;
     private final GatewayBacklog backlog = new GatewayBacklog();
@@ -57,7 +57,7 @@ public final class GatewayBudget {
     private final RunStart runs = new RunStart();
     private final CrowdTrial trial = new CrowdTrial();
 
-    private Lease lease;
+    private BudgetLease lease;
     private CallCounts unreported = new CallCounts();
     private CallCounts reported = new CallCounts();
 
@@ -75,7 +75,7 @@ public final class GatewayBudget {
     private volatile boolean strained;
 
     /** @param findOwner is called on any reactor, for as long as the budget needs an owner and has none */
-    public GatewayBudget(Supplier<Lease> declared, Runnable findOwner, AtomicLong openOnNode, long nowMs) {
+    public GatewayBudget(Supplier<BudgetLease> declared, Runnable findOwner, AtomicLong openOnNode, long nowMs) {
         this.openOnNode = openOnNode;
         this.declared = declared;
         this.findOwner = findOwner;
@@ -200,12 +200,12 @@ public final class GatewayBudget {
         return nowMs - OWNERLESS_MS > heardMs;
     }
 
-    synchronized Lease lease() {
+    synchronized BudgetLease lease() {
         return lease;
     }
 
     /** Takes the owner's lease, and gives the node's report for the next one. */
-    synchronized CallCounts renew(Lease next, Loop loop) {
+    synchronized CallCounts renew(BudgetLease next, Loop loop) {
         advance(loop.nowMs());
         place = loop.random().nextDouble();
         counted = reported;
@@ -242,7 +242,7 @@ public final class GatewayBudget {
         };
     }
 
-    private void adopt(Lease next) {
+    private void adopt(BudgetLease next) {
         lease = next;
         tokens.setRate(lease.shareOf(counted));
         Priority.SERVICES.forEach(lane -> tokensOf(lane).setRate(lease.shareOf(lane, counted)));
@@ -349,7 +349,7 @@ public final class GatewayBudget {
 
     /** A run's payouts may all go elsewhere, so guesses about them don't add up. They would stall it whenever it changes gateways. */
     private synchronized void countOn(Work work, int calls, double allPerS, boolean isGuess) {
-        double here = allPerS < 1 ? calls : calls * Lease.part(sentPerS(work.lane), allPerS);
+        double here = allPerS < 1 ? calls : calls * BudgetLease.part(sentPerS(work.lane), allPerS);
         backlog.reserve(
                 work.lane,
                 isGuess ? Math.max(0, here - backlog.of(work.lane).reserved.count()) : here);
@@ -423,7 +423,7 @@ public final class GatewayBudget {
 
     /** A limit that a transfer's lane has learned may still be far too high, and so may one at the controller's floor. */
     private boolean isRateKnown(Priority lane) {
-        Lease stated = declared.get();
+        BudgetLease stated = declared.get();
         return stated.of(lane).isOn() || (lane.isOfSale() && (stated.whole().isOn() || lease.hasFoundRate()));
     }
 

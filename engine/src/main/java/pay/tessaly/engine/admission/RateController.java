@@ -135,7 +135,7 @@ final class RateController {
     }
 
     private void sample(Round round) {
-        double strayShare = Lease.part(strays, amongStrays + 1);
+        double strayShare = BudgetLease.part(strays, amongStrays + 1);
         sampleMs += round.ms;
         allowed += perS * (1 - strayShare) * round.ms / 1000;
         taken += round.taken;
@@ -148,7 +148,7 @@ final class RateController {
         boolean takesNothing = taken <= FULL_SHARE * refused;
         double excused = judged * strayShare;
         // Chance moves both this sample and the one that showed the share of strays.
-        double deviation = Math.sqrt(2 + excused * (1 + Lease.part(judged, amongStrays)));
+        double deviation = Math.sqrt(2 + excused * (1 + BudgetLease.part(judged, amongStrays)));
         double tolerated = excused
                 + (isTest && round.isOfMost ? FULL_SHARE / 4 : FULL_SHARE) * judged
                 + (isTest || !round.isOfMost ? 1.5 : 3) * deviation;

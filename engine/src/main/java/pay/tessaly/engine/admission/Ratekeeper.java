@@ -5,7 +5,7 @@ import static pay.tessaly.engine.admission.CallCounts.Count.REFUSED;
 import static pay.tessaly.engine.admission.CallCounts.Count.SENT;
 
 import java.util.List;
-import pay.tessaly.engine.admission.Lease.Limit;
+import pay.tessaly.engine.admission.BudgetLease.Limit;
 
 /**
  * Turns the sum of the nodes' reports into the next lease. Only the refusals of authorizations and captures limit the whole gateway.
@@ -40,12 +40,12 @@ final class Ratekeeper {
     private final List<RateController> lanes;
 
     /** It goes on from an earlier owner's lease, except where that only had a declared rate, which may change. */
-    Ratekeeper(Lease last, Lease declared) {
+    Ratekeeper(BudgetLease last, BudgetLease declared) {
         Limit learned = last.whole().below(declared.whole());
         whole = new RateController(
                 learned.perS(),
                 learned.capacityPerS(),
-                (last.unconfirmed() & Lease.WHOLE_BIT) != 0,
+                (last.unconfirmed() & BudgetLease.WHOLE_BIT) != 0,
                 RateController.MIN_PER_S);
         lanes = Priority.SERVICES.stream()
                 .map(lane -> {
@@ -57,7 +57,7 @@ final class Ratekeeper {
     }
 
     /** @param isOfMost whether so many nodes took part that the rest can't be the cause of lasting refusals */
-    Lease next(CallCounts total, int nodes, boolean isOfMost, long elapsedMs, Lease declared) {
+    BudgetLease next(CallCounts total, int nodes, boolean isOfMost, long elapsedMs, BudgetLease declared) {
         long refused = total.sum(REFUSED, Priority.SERVICES);
         long lagMs = total.sum(REFUSAL_MS, Priority.SERVICES) / Math.max(1, refused);
         long sales = total.sum(SENT, Priority.SALES);
@@ -65,7 +65,7 @@ final class Ratekeeper {
         long taken = total.sum(SENT, Priority.SERVICES) - refused;
         whole.observe(new RateController.Round(elapsedMs, taken, sales, refusedSales, lagMs, isOfMost));
         Limit[] limits = new Limit[lanes.size()];
-        int unconfirmed = whole.isUnconfirmed() ? Lease.WHOLE_BIT : 0;
+        int unconfirmed = whole.isUnconfirmed() ? BudgetLease.WHOLE_BIT : 0;
         for (Priority each : Priority.SERVICES) {
             RateController lane = lanes.get(each.ordinal());
             if (!each.isOfSale()) {
@@ -81,7 +81,7 @@ final class Ratekeeper {
             unconfirmed |= lane.isUnconfirmed() ? 1 << each.ordinal() : 0;
             limits[each.ordinal()] = new Limit(lane.perS(), capacityPerS).atMost(declared.of(each));
         }
-        return new Lease(
+        return new BudgetLease(
                 new Limit(whole.perS(), whole.capacityPerS()).atMost(declared.whole()),
                 List.of(limits),
                 nodes,

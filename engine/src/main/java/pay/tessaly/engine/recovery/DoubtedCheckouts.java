@@ -101,7 +101,10 @@ final class DoubtedCheckouts {
         }
     }
 
-    /** It comes before any late fact. */
+    /**
+     * Commits that the shard was restored. That must come before any late fact, since a checkout in doubt must take
+     * none until its record is read.
+     */
     private void begin() {
         Placement placement = reactor.view().placement();
         if (!proposedBegin && !shard.ownership().isFilling()) {
@@ -204,7 +207,10 @@ final class DoubtedCheckouts {
         }
     }
 
-    /** Their checkouts may have ended and been evicted since they were read. */
+    /**
+     * Books the lost refunds that no client sent again before the resume. It waits for any checkout that has been
+     * evicted meanwhile.
+     */
     private void bookUnsentRefunds() {
         try {
             for (; !leftToClients.isEmpty(); leftToClients.remove()) {
@@ -229,7 +235,10 @@ final class DoubtedCheckouts {
         return mayLackOne && shard.restoration().mayFollowChargeback(checkout, refund);
     }
 
-    /** The resume waited for the feed. */
+    /**
+     * Whether the gateway's search and its feed now show all that the lost cluster did. After the resume the feed needs
+     * no check, since the resume waited for it.
+     */
     private boolean isRecordWhole() {
         long feedLagMs = reactor.loop().nowMs() - feed.judgedUpToMs();
         return hasAllRows
@@ -264,7 +273,10 @@ final class DoubtedCheckouts {
                 });
     }
 
-    /** A row that the search doesn't show proves that the search is behind. */
+    /**
+     * Commits what the record shows. If the feed has a row that the search didn't show, the search is behind and may
+     * hide more, so the record is read again later.
+     */
     private void commit(Checkout checkout, RecordSearch record) {
         String id = checkout.key();
         if (lostRows == null
@@ -314,7 +326,10 @@ final class DoubtedCheckouts {
         return isLostRefund ? terms.of(row.ref, row.movement.id()) : "";
     }
 
-    /** The index's word must do for an evicted one, since a page of breaks may concern more of those than can be fetched at once. */
+    /**
+     * An evicted record is taken to be this key's without being fetched, since a page of breaks may concern more of
+     * those than can be fetched at once.
+     */
     private boolean isSaved(String key) {
         try {
             return shard.isOpen(key) || history.find(key) != null;

@@ -80,7 +80,10 @@ final class HeldCalls {
         }
     }
 
-    /** A refund or payout is searched for until the end, since an operator decides by its absence. */
+    /**
+     * A refund or payout is searched for again and again until the resume. The operator is shown those that the gateway
+     * lacks, and decides from that list whether to resume.
+     */
     private void search(GatewayCall call) {
         OperationRef ref = call.ref();
         searches.find(ref, () -> isHeldAtSameGateway(call) && !ending.contains(ref), result -> {

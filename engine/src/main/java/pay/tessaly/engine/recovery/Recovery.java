@@ -34,8 +34,10 @@ import pay.tessaly.money.saga.SagaStateMachine;
 import pay.tessaly.money.saga.Verdict;
 
 /**
- * Stands between a leader's sagas and its {@link CallDispatcher} in a restored cluster, and exists in no other. A restored
- * cluster decides nothing again: the calls of {@link DoubtedCheckouts} are ignored, and all others are {@link HeldCalls}.
+ * Stands between a leader's sagas and its {@link CallDispatcher} in a restored cluster, and exists in no other. The
+ * lost cluster may already have made any call that the restored state asks for, so none is sent before the gateway has
+ * been searched. The calls of {@link DoubtedCheckouts} are ignored until their records are read, and all others are
+ * {@link HeldCalls}.
  */
 public final class Recovery implements Calls {
     private static final int MAX_DOUBTED = 5000;
@@ -181,7 +183,8 @@ public final class Recovery implements Calls {
             case CheckoutCommand.Submit submit
             when !stage().hasResumed() && sagas.find(submit.id()) == null ->
                 Answer.unavailable("the cluster was restored, and new checkouts wait for `tpay recover --resume`");
-            // Its hold is being voided.
+            // After the finish, the holds of orders that nobody sent again are voided, so this order could no longer be
+            // captured.
             case CheckoutCommand.OfRestore(RestorationCommand.Resubmit resent)
             when PayoutGate.isFinishAsked(reactor.view().newest()) && sagas.find(resent.subject()) == null ->
                 Answer.ok(Verdict.ID_REUSED::writeReply);
@@ -191,7 +194,8 @@ public final class Recovery implements Calls {
             case CheckoutCommand.OfRestore(RestorationCommand.BookRefund refund) -> refusal(refund);
             case CheckoutCommand.OfRestore(RestorationCommand.RefundToSources refund)
             when isFunded(refund.subject()) -> refusalOfUntraced(refund.subject(), refund.asked());
-            // Its sender has yet to hear of the resume.
+            // The node that sent it still takes the cluster to be replaying. By the client's repeat it will have heard
+            // of the resume.
             case CheckoutCommand.OfRestore(RestorationCommand.RefundAllToSources _)
             when stage().hasResumed() -> Answer.unavailable("the cluster has just resumed; send this again");
             case CheckoutCommand.OfRestore(RestorationCommand.RefundAllToSources refund) ->
@@ -248,7 +252,11 @@ public final class Recovery implements Calls {
         return refusal(id, _ -> false);
     }
 
-    /** A new capture may be of a leg whose cancel has yet to be sent again. One with no call can't be told from a new one. */
+    /**
+     * Until the resume, a capture that the gateway doesn't show is refused. The lost cluster may have canceled that
+     * leg, and the client may have yet to send the cancel again. A capture that needs no card leaves no trace at the
+     * gateway, so it can't be checked, and passes.
+     */
     private @Nullable Answer refusal(String id, Predicate<Checkout> isNewCapture) {
         if (stage() == RecoveryStage.STANDBY) {
             return refusalInStandby();

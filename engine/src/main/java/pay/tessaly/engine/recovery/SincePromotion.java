@@ -7,8 +7,9 @@ import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.Gateways;
 
 /**
- * How long ago the lost cluster stopped, at least, by one leader's steady clock. The first to have outwaited its
- * last request says so in the settings, even if it no longer leads, so that no later one waits again.
+ * The least time since the lost cluster stopped, by one leader's steady clock. A search made too soon could miss that
+ * cluster's last request, and the payment would be made twice. The first leader to have waited long enough saves that
+ * in the settings, so that later ones need not wait again.
  */
 final class SincePromotion {
     /** By when the lost cluster's last request has run, and shows even in a search that lags 30 s. */
@@ -68,7 +69,10 @@ final class SincePromotion {
         }
     }
 
-    /** It outlasts the term as leader, since a successor counts from its own start. */
+    /**
+     * The timer runs on after this replica stops leading. A successor counts from its own start, so with frequent
+     * elections the wait would never end.
+     */
     private void tellOnceOutwaited() {
         Placement placement = reactor.view().placement();
         if (hasWaited(placement)) {

@@ -22,12 +22,12 @@ class GatewayBudgetTest {
     private static final long TIMEOUT_MS = 900_000;
 
     private final SteppedLoop loop = new SteppedLoop();
-    private Lease declared = Lease.declared(0, 0, 0, 1);
+    private BudgetLease declared = BudgetLease.declared(0, 0, 0, 1);
     private final AtomicLong openOnNode = new AtomicLong();
     private final GatewayBudget budget = new GatewayBudget(() -> declared, () -> {}, openOnNode, -1);
     private final Ratekeeper keeper = new Ratekeeper(declared, declared);
     private final List<GatewayBudget> payers = new ArrayList<>(List.of(budget));
-    private Lease nextLease = declared;
+    private BudgetLease nextLease = declared;
 
     private void open(int calls, Priority service, State state) {
         CallCounts counts = new CallCounts();
@@ -131,7 +131,7 @@ class GatewayBudgetTest {
     @ValueSource(booleans = {false, true})
     void asTheQueueGrowsRunsStopFirstThenCapturesThenCheckouts(boolean isDeclared) {
         if (isDeclared) {
-            declared = Lease.declared(100, 0, 0, 1);
+            declared = BudgetLease.declared(100, 0, 0, 1);
         } else {
             limitTo100();
             loop.nowMs++;
@@ -167,9 +167,9 @@ class GatewayBudgetTest {
 
     @Test
     void aDeclaredRateThatIsRaisedIsNotKeptAsALearnedOne() {
-        Lease low = Lease.declared(1, 1, 1, 1);
-        Lease high = Lease.declared(100, 0, 50, 1);
-        Lease next = new Ratekeeper(low, low).next(high.total(), 1, true, 200, high);
+        BudgetLease low = BudgetLease.declared(1, 1, 1, 1);
+        BudgetLease high = BudgetLease.declared(100, 0, 50, 1);
+        BudgetLease next = new Ratekeeper(low, low).next(high.total(), 1, true, 200, high);
 
         assertThat(next).isEqualTo(high);
     }

@@ -20,14 +20,14 @@ class RatekeeperTest {
     private static final int STEP_MS = 20;
 
     private static final int ROUND_MS = 200;
-    private static final Lease UNDECLARED = Lease.declared(0, 0, 0, 1);
+    private static final BudgetLease UNDECLARED = BudgetLease.declared(0, 0, 0, 1);
 
     private record Result(double acceptedPerS, double refusedShare) {}
 
     private final Random random = new Random(1);
     private Ratekeeper keeper = new Ratekeeper(UNDECLARED, UNDECLARED);
-    private Lease lease = UNDECLARED;
-    private Lease nextLease = UNDECLARED;
+    private BudgetLease lease = UNDECLARED;
+    private BudgetLease nextLease = UNDECLARED;
     private double retries;
     private double tokens;
     private boolean refusedComeBack = true;
@@ -90,7 +90,7 @@ class RatekeeperTest {
         refusedComeBack = false;
         run(1000, 5000, 0, 10);
         run(1000, takenInFault, 0, takenInFault == 0 ? 10 : 1);
-        keeper = new Ratekeeper(Lease.read(new Decoder(nextLease.toBytes())), UNDECLARED);
+        keeper = new Ratekeeper(BudgetLease.read(new Decoder(nextLease.toBytes())), UNDECLARED);
         run(1000, 5000, 0, 4);
 
         assertThat(run(1000, 5000, 0, 2).acceptedPerS()).isGreaterThan(950);
@@ -216,7 +216,7 @@ class RatekeeperTest {
         assertThat(lease.of(Priority.SHOPPER_READ).isOn()).isFalse();
     }
 
-    private Lease report(int sent, int refused) {
+    private BudgetLease report(int sent, int refused) {
         CallCounts counts = new CallCounts();
         counts.add(Count.SENT, Priority.CAPTURE, sent);
         counts.add(Count.REFUSED, Priority.CAPTURE, refused);

@@ -11,7 +11,7 @@ import pay.tessaly.engine.admission.CallCounts.Count;
 /** A payout run's first seconds at a gateway that has shown no limit, and makes each payout at once. */
 class RunStartTest {
     private final GatewayBudget budget =
-            new GatewayBudget(() -> Lease.declared(0, 0, 0, 1), () -> {}, new AtomicLong(), -1);
+            new GatewayBudget(() -> BudgetLease.declared(0, 0, 0, 1), () -> {}, new AtomicLong(), -1);
 
     @Test
     void itsFirstGrantIsOneSecondsWorthAndOneMore() {

@@ -20,8 +20,8 @@ import pay.tessaly.cluster.statemachine.Continuity;
 import pay.tessaly.cluster.statemachine.Gate;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.SteppedLoop;
+import pay.tessaly.engine.admission.BudgetLease;
 import pay.tessaly.engine.admission.GatewayBudget;
-import pay.tessaly.engine.admission.Lease;
 import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.engine.admission.Shortage;
 import pay.tessaly.engine.admission.Work;
@@ -35,7 +35,7 @@ import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.SpoiledKeys;
 
 class GatewaySchedulerTest {
-    private static final Lease UNDECLARED = Lease.declared(0, 0, 0, 1);
+    private static final BudgetLease UNDECLARED = BudgetLease.declared(0, 0, 0, 1);
 
     private final class TestLeader implements Leader, Gate {
         @Override

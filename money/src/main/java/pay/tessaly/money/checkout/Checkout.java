@@ -78,7 +78,10 @@ public final class Checkout implements Saga {
     int version = 1;
     boolean captureAsked;
 
-    /** It was given up while its captures could have left early. Never set below V0_3, where none does. */
+    /**
+     * It was given up while a leader could have sent its captures before the authorization's outcome had committed.
+     * Compensation must look for those, or a shopper would stay charged. Never set below V0_3, where none does.
+     */
     boolean capturesInDoubt;
 
     /** See {@link HiddenUndoing}. */
@@ -149,7 +152,7 @@ public final class Checkout implements Saga {
         return createdAtMs + (order.manualCapture() ? HoldExpiry.assumedPatienceMs(steps) : order.timeoutS() * 1000L);
     }
 
-    /** Only while it has no hold, and so no capture. */
+    /** Moves it to another gateway. That is allowed only while it has no hold, and so no capture. */
     void moveTo(GatewayNumber gateway, boolean oneCapture) {
         long patienceBeforeMs = patienceMs();
         steps.gateway = gateway;
@@ -350,7 +353,7 @@ public final class Checkout implements Saga {
                 && (steps.perLeg == null || steps.perLeg.count(PerLeg.State.WAITING) > 0);
     }
 
-    /** Every other phase has a call or an entry under way. */
+    /** Whether it waits only for its shopper or its client. In every other state a call or an entry is under way. */
     @Override
     public boolean isIdle() {
         return awaitsShopper() || awaitsMethod() || (phase == Phase.HELD && unposted == 0 && !steps.anyOpen());

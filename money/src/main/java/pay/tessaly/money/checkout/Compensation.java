@@ -12,8 +12,9 @@ final class Compensation {
     private Compensation() {}
 
     /**
-     * Open calls are never abandoned: a capture can succeed even after the void, and must then be refunded too. Those
-     * that may have left early are looked for only after the void, when no more can be made.
+     * Open calls are never abandoned: a capture can succeed even after the void, and must then be refunded too. A
+     * former leader may also have sent captures before the authorization's outcome committed. Those are looked for only
+     * after the void, when no more can be made.
      */
     static Phase advance(Checkout checkout, Context context) {
         CheckoutSteps steps = checkout.steps;

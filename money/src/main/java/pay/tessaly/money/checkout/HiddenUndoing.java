@@ -8,15 +8,19 @@ import pay.tessaly.money.saga.Step;
 import pay.tessaly.money.saga.Verdict;
 
 /**
- * A restore from a backup goes by the gateway's record. While that may show a checkout as sold or held, and has no sign that it was given up,
- * the checkout therefore reads as it did before. Nothing is hidden below V0_6.
+ * Keeps a client from hearing that a checkout was given up until the gateway shows that too. A restore from a backup
+ * goes by the gateway's record. If that still showed only a hold or captures, the restored cluster could complete an
+ * order that the client had been told was canceled. Until then the checkout reads as it did before. Nothing is hidden
+ * below V0_6.
  */
 public final class HiddenUndoing {
     private HiddenUndoing() {}
 
     /**
-     * Even a declined capture is no sign, since it passes for a late failure if it has a row. A restore has a hold of several legs confirmed,
-     * and knows a hold's deadline.
+     * Hides it if a restore could take the checkout for wanted. That is so once it is capturing, even after a declined
+     * capture, since one that has a row in the feed looks like a late failure. A hold is hidden only if it has one leg
+     * and is canceled. A restore asks the client to confirm a hold of several legs, and sees a timeout from the hold's
+     * deadline.
      */
     static void giveUp(Checkout checkout, Reason why, Context context) {
         boolean isSingleHold = checkout.phase == Phase.HELD

@@ -98,7 +98,11 @@ public final class Restoration implements Encodable {
         return copy;
     }
 
-    /** The cancel of one leg among several makes no call, and nor does that of an order with no card. One before the authorization is shown before its void. */
+    /**
+     * Whether the lost cluster may have confirmed a cancel that the gateway doesn't show, so that a capture could
+     * charge for a canceled order. The cancel of one leg among several makes no call, and nor does that of an order
+     * with no card. A cancel that comes before the authorization's outcome is confirmed before any void is made.
+     */
     private static boolean mayHaveLostCancel(Checkout checkout, int restores) {
         return restores > 0
                 && (!checkout.vouchedFor || checkout.resent || checkout.restores != restores)
@@ -279,7 +283,7 @@ public final class Restoration implements Encodable {
                 return refund;
             }
             if (asked.seller().isEmpty() && refund.seller().equals(sold.seller())) {
-                // A row says no more than that.
+                // It comes from a row of the feed, which has nothing to add to the refund that is saved.
                 return refund;
             }
         }
@@ -387,7 +391,10 @@ public final class Restoration implements Encodable {
                         .fitted(sold, terms.shares().funding());
     }
 
-    /** A refund that failed late came before those that have taken its room, and gives that back within the command. */
+    /**
+     * Makes room to book a refund that failed late. Later refunds have used its amount again, so their share is taken
+     * out of the leg's balance, and the same command puts it back.
+     */
     private Split setAside(Checkout checkout, int leg, Lack lack) {
         long amount = lack.amount();
         if (amount == 0) {

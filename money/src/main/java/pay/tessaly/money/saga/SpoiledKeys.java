@@ -13,11 +13,12 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 
 /**
- * The keys that have lately been given up, and whose proof takes long. With this a proof goes on after a crash or a split.
- * Nobody sends such a key again: the leader that notes it has stopped, and a later one finds it here first.
+ * The idempotency keys that a leader has lately given up, while it waits to prove that they moved no money. They are in
+ * the shard's state, so that the wait goes on after a crash or a split. Nobody sends such a key again: the leader that
+ * notes it has stopped, and a later one finds it here first.
  *
- * <p>A key that is missing only starts its proof again, so keys just age out. An operator's word, and a wait for one, are
- * kept far longer.
+ * <p>A key that is missing only starts its proof again, so keys just age out. An operator's word, and a wait for one,
+ * are kept far longer.
  */
 public final class SpoiledKeys implements Encodable {
     /** The tag of {@link #note}'s command, in both kinds of book. */
@@ -68,7 +69,10 @@ public final class SpoiledKeys implements Encodable {
 
     private final SequencedMap<OperationRef, Wait> oldestFirst = new LinkedHashMap<>();
 
-    /** Apart, so that no flood of errors pushes one out. */
+    /**
+     * The keys that an operator has declared dead. They have their own table, so that a flood of errors can't push one
+     * out.
+     */
     private final SequencedMap<OperationRef, Wait> words = new LinkedHashMap<>();
 
     private final SequencedMap<OperationRef, Wait> awaitingWords = new LinkedHashMap<>();
@@ -103,7 +107,10 @@ public final class SpoiledKeys implements Encodable {
         };
     }
 
-    /** An old one doesn't count, since the cluster that a backup came from may have forgotten it and sent it again. */
+    /**
+     * A stale note doesn't count. It may come from a backup, whose cluster has since dropped it and sent the key again,
+     * so its wait would prove nothing.
+     */
     public @Nullable Wait find(OperationRef ref, long nowMs) {
         Wait wait = words.getOrDefault(ref, awaitingWords.getOrDefault(ref, oldestFirst.get(ref)));
         return wait == null || wait.isStale(nowMs) ? null : wait;

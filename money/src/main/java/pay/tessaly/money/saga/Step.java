@@ -32,7 +32,10 @@ public final class Step implements Encodable {
         all.setExtra(at, Steps.WITHHELD, withheldNext());
     }
 
-    /** Opens an attempt whose key no cluster can have used before this time, however many it went through. */
+    /**
+     * Opens an attempt whose number comes from the clock. A lost cluster may have used any number of ordinary attempts,
+     * and a key that is used again would get that attempt's stored answer.
+     */
     public void openBeyondLostKeys(long nowMs) {
         all.set(at, Steps.OPEN, FIRST_DATED_ATTEMPT + Math.floorMod(nowMs / 100, DATED_ATTEMPTS));
         open(nowMs);

@@ -22,7 +22,7 @@ public final class Steps {
     /** Nothing is left for it to move. */
     static final int WAIVED = 4;
 
-    // What is 0 for the usual step.
+    // The places in a step's extras. Nearly every step has 0 in all, so they are allocated only when needed.
     static final int DELAY_MS = 0;
     static final int WITHHELD = 1;
     static final int WITHHELD_NEXT = 2;
@@ -232,7 +232,7 @@ public final class Steps {
         return state(step) == UNUSED && isUntouched(step);
     }
 
-    /** By any late fact. */
+    /** Whether no late fact has changed it. */
     private boolean isUntouched(int step) {
         return extras == null || (extra(step, WAS_DONE) == 0 && !isReduced(step));
     }

@@ -79,7 +79,7 @@ class AcceptedLossTest {
 
     private static List<Machine> directoryHosts(World world) {
         return world.placement().orElseThrow().shard(Shard.DIRECTORY_ID).assignments().stream()
-                .map(seat -> world.machine(seat.node()))
+                .map(assignment -> world.machine(assignment.node()))
                 .toList();
     }
 

@@ -47,29 +47,29 @@ class StateCopiesTest {
     }
 
     @Test
-    void movesHoldUpNoCopyOfAReplicaThatHasItsSeat() {
+    void movesHoldUpNoCopyOfAReplicaThatHasItsAssignment() {
         world.found();
         Machine spare = world.addMachine();
         spare.start();
-        int seated = 1;
-        Set<Integer> stalled = stallCopiesOf(spare, shard -> hasSeat(spare, seated) && shard != seated);
+        int assigned = 1;
+        Set<Integer> stalled = stallCopiesOf(spare, shard -> isAssigned(spare, assigned) && shard != assigned);
         time.passMs(3000);
         world.client().await("PUT", "/v1/cluster/nodes/n0/drain", "");
         assertThat(time.passUntil(() -> stalled.size() >= 3, 60_000))
                 .as("%s %s", stalled, world)
                 .isTrue();
 
-        deafShard = seated;
+        deafShard = assigned;
         for (int number = 0; number < 400; number++) {
             world.client().call(world.machine("n1"), "PUT", "/v1/checkouts/c" + number, Probe.CHECKOUT, _ -> {});
             time.passMs(20);
         }
         long index =
-                requireNonNull(world.machine("n1").inspect(seated)).applied().index();
+                requireNonNull(world.machine("n1").inspect(assigned)).applied().index();
         deafShard = NO_SHARD;
 
         assertThat(time.passUntil(
-                        () -> spare.inspect(seated) instanceof Inspection its
+                        () -> spare.inspect(assigned) instanceof Inspection its
                                 && its.applied().index() >= index,
                         1000))
                 .isTrue();
@@ -105,7 +105,7 @@ class StateCopiesTest {
         assertThat(behind.node().view().liveLeader(1)).isEqualTo(Shard.NO_REPLICA_ID);
     }
 
-    private boolean hasSeat(Machine machine, int shard) {
+    private boolean isAssigned(Machine machine, int shard) {
         return world.placement().orElseThrow().shard(shard).replicaIdOf(machine.name()) != Shard.NO_REPLICA_ID;
     }
 

@@ -39,8 +39,8 @@ class UnfitHostTest {
         time.passMs(10_000);
 
         assertThat(split().shards().stream().skip(4))
-                .allMatch(child ->
-                        !child.involves("n3") && child.assignments().stream().allMatch(seat -> seat.epoch() == 1));
+                .allMatch(child -> !child.involves("n3")
+                        && child.assignments().stream().allMatch(assignment -> assignment.epoch() == 1));
     }
 
     @Test

@@ -28,18 +28,18 @@ class VerifyDuringMoveTest {
         world.client().await("PUT", "/v1/checkouts/c?wait=5", ORDER);
         time.passMs(5000);
         Shard ledger = ledger();
-        int seat = ledger.preferred() == 2 ? 1 : 2;
+        int replicaId = ledger.preferred() == 2 ? 1 : 2;
         slowTheReadsOf(world.machine(ledger.node(ledger.preferred())));
 
         Reply verification = verify();
         time.passMs(9000);
-        world.client().await("PUT", "/v1/cluster/nodes/" + ledger.node(seat) + "/drain", "");
+        world.client().await("PUT", "/v1/cluster/nodes/" + ledger.node(replicaId) + "/drain", "");
         while (verification.status() == 202 && time.nowMs() < 120_000) {
             time.passMs(500);
             verification = verify();
         }
 
-        assertThat(ledger().involves(ledger.node(seat))).isFalse();
+        assertThat(ledger().involves(ledger.node(replicaId))).isFalse();
         assertThat(verification.text("status")).as("%s", verification).isEqualTo("passed");
     }
 

@@ -14,7 +14,7 @@ import pay.tessaly.cluster.host.StoreException;
 import pay.tessaly.cluster.route.Backoff;
 
 /**
- * Calls the store from one loop, and repeats each call until it succeeds under the {@link Lease} or is no longer wanted.
+ * Calls the store from one loop, and repeats each call until it succeeds under the {@link ArchiveLease} or is no longer wanted.
  * One that is late is
  * repeated beside the first, since a store's slowest answers are mostly bad luck. A large one needs the {@link SpareCopy} for that.
  */
@@ -32,7 +32,7 @@ public final class StoreCalls {
     private final Loop loop;
     private final ObjectStore store;
     private final BooleanSupplier wanted;
-    private final Lease lease;
+    private final ArchiveLease lease;
     private final SpareCopy spare;
     private final CallFailures failures;
     private final boolean isArchive;
@@ -43,7 +43,7 @@ public final class StoreCalls {
             ObjectStore store,
             boolean isArchive,
             BooleanSupplier wanted,
-            Lease lease,
+            ArchiveLease lease,
             SpareCopy spare,
             CallFailures failures) {
         this.spare = spare;

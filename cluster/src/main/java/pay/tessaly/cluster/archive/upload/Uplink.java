@@ -46,7 +46,7 @@ public final class Uplink {
     public record Progress(int shard, boolean hasBase, boolean isSettled, long lagMs, long historyLeft, long evicted) {}
 
     final Executor worker;
-    final Lease lease;
+    final ArchiveLease lease;
     final LogUploader log;
     final PlacementWatch placements;
     final CutWatch cuts;
@@ -76,7 +76,7 @@ public final class Uplink {
         worker = host.workers().get();
         names = new Names(setting.clusterId());
         epoch = names.epoch(setting.epoch());
-        lease = new Lease(first.loop(), stores.apply(setting.url()), names, setting.url(), failures::note);
+        lease = new ArchiveLease(first.loop(), stores.apply(setting.url()), names, setting.url(), failures::note);
         log = new LogUploader(first.loop(), calls(first.loop(), () -> true), epoch, setting, run, this::logMode);
         placements = new PlacementWatch(calls(first.loop(), () -> true), epoch);
         cuts = new CutWatch(first.loop(), calls(first.loop(), () -> true), epoch);

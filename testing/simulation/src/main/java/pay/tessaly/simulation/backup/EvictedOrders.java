@@ -94,7 +94,7 @@ final class EvictedOrders {
                 && evictable().stream().allMatch(id -> {
                     Shard shard = placement.owner(ShardKinds.CHECKOUT, id);
                     return shard.assignments().stream()
-                            .allMatch(seat -> isEvicted(id, shard.id(), world.machine(seat.node())));
+                            .allMatch(assignment -> isEvicted(id, shard.id(), world.machine(assignment.node())));
                 });
     }
 

@@ -117,7 +117,8 @@ public final class OldBooks implements Scenario {
     private boolean isEvicted(long position) {
         Shard ledger = world.placement().orElseThrow().shards(ShardKinds.LEDGER).getFirst();
         return ledger.assignments().stream()
-                .allMatch(seat -> EvictedOrders.isEvicted(position, ledger.id(), world.machine(seat.node())));
+                .allMatch(
+                        assignment -> EvictedOrders.isEvicted(position, ledger.id(), world.machine(assignment.node())));
     }
 
     private void moveMoney() {

@@ -91,13 +91,13 @@ public final class Failover implements Scenario {
 
     private void requireNoticed() {
         for (Shard shard : world.placement().orElseThrow().shards()) {
-            int seat = shard.replicaIdOf(victim.name());
+            int replicaId = shard.replicaIdOf(victim.name());
             for (Machine machine : world.machines()) {
-                if (seat != Shard.NO_REPLICA_ID
+                if (replicaId != Shard.NO_REPLICA_ID
                         && machine != victim
                         && shard.replicaIdOf(machine.name()) != Shard.NO_REPLICA_ID) {
                     Violation.unless(
-                            machine.node().view().liveLeader(shard.id()) != seat,
+                            machine.node().view().liveLeader(shard.id()) != replicaId,
                             "%s still follows %s after %d ms",
                             machine,
                             victim,

@@ -47,6 +47,6 @@ public final class Rest {
     static void countMoves(World world) {
         world.placement().orElseThrow().shards().stream()
                 .flatMap(shard -> shard.assignments().stream())
-                .forEach(assignment -> world.time().count("seats moved", assignment.epoch() - 1));
+                .forEach(assignment -> world.time().count("replicas moved", assignment.epoch() - 1));
     }
 }

@@ -41,7 +41,7 @@ public final class TrailingSuccessor implements Scenario {
         time.afterMs(
                 DONE_BY_MS,
                 () -> Violation.unless(
-                        handedOver, "the successor has yet to lead, or a seat has yet to move: %s", shard()));
+                        handedOver, "the successor has yet to lead, or a replica has yet to move: %s", shard()));
     }
 
     public static Scenario inDrain(World world) {

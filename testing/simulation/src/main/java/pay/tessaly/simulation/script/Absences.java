@@ -116,7 +116,7 @@ public final class Absences implements Scenario {
     /** The survivor's assignment moves while it hears nothing of that, and runs on saying that a peer is out. */
     private void newHostWhileAPeerIsOut(Cast cast) {
         Machine heir = moveAssignment(cast, cast.survivor, cast.survivor);
-        expectWaiting(heir, "started while another seat was out");
+        expectWaiting(heir, "started while another replica was out");
         world.time().count("new hosts while a peer is out", 1);
     }
 
@@ -157,7 +157,7 @@ public final class Absences implements Scenario {
         ReplicaStatus status = heir.node().view().replicas().get(Stage.SHARD);
         Violation.unless(
                 status != null && status.state() == ReplicaStatus.State.WAITING_FOR_PEERS,
-                "a seat's new host %s: %s",
+                "a replica's new host %s: %s",
                 otherwise,
                 world);
     }

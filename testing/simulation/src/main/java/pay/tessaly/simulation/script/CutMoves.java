@@ -40,7 +40,7 @@ public final class CutMoves implements Scenario {
     @Override
     public void inspect() {
         stage.settle();
-        Cast cast = switchSeat();
+        Cast cast = switchAssignment();
         List<Runnable> scripts = List.of(
                 () -> blackout(cast, 0, false),
                 () -> blackout(cast, LONG_MS, false),
@@ -53,7 +53,7 @@ public final class CutMoves implements Scenario {
     }
 
     /** The new host has its copy, and hears nothing from then on. */
-    private Cast switchSeat() {
+    private Cast switchAssignment() {
         Machine leader = stage.leader();
         Machine oldHost = stage.anyBut(leader);
         List<Machine> behind = new ArrayList<>(world.machines());

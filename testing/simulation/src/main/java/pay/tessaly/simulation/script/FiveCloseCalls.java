@@ -182,7 +182,7 @@ public final class FiveCloseCalls implements Scenario {
         ReplicaStatus heir = spare.node().view().replicas().get(Stage.SHARD);
         Violation.unless(
                 heir != null && (heir.state() == State.WAITING_FOR_PEERS || heir.state() == State.COPIED),
-                "a seat's new host inherited with one witness: %s",
+                "a replica's new host inherited with one witness: %s",
                 world);
         world.time().count("moves with one witness", 1);
     }

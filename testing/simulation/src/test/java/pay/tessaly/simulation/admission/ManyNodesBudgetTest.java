@@ -23,11 +23,11 @@ import pay.tessaly.cluster.route.Relay;
 import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.admission.BudgetLease;
 import pay.tessaly.engine.admission.Budgets;
 import pay.tessaly.engine.admission.CallCounts;
 import pay.tessaly.engine.admission.CallCounts.Count;
 import pay.tessaly.engine.admission.GatewayBudget;
-import pay.tessaly.engine.admission.Lease;
 import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.engine.admission.Work;
 import pay.tessaly.simulation.world.Timeline;
@@ -115,7 +115,7 @@ class ManyNodesBudgetTest implements Loop {
                 members,
                 List.of(),
                 ClusterLevel.at(FeatureLevel.LATEST).addTo(Map.of())));
-        Lease declared = Lease.declared(isDeclared ? perS : 0, 0, 0, nodes);
+        BudgetLease declared = BudgetLease.declared(isDeclared ? perS : 0, 0, 0, nodes);
         for (Member member : members) {
             String name = member.name();
             var batcher = new MessageBatcher(this, view, (to, packet) -> carry(name, Integer.parseInt(to), packet));

@@ -96,7 +96,7 @@ class RunCancelTest {
 
     private List<Machine> hostsOf(Shard shard) {
         return shard.assignments().stream()
-                .map(seat -> world.machine(seat.node()))
+                .map(assignment -> world.machine(assignment.node()))
                 .toList();
     }
 

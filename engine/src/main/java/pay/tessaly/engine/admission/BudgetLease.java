@@ -16,7 +16,8 @@ import pay.tessaly.base.Encoder;
  * @param total the sum of their last reports
  * @param unconfirmed a bit for each lane, and then one for the whole, whose limit may be only that of a fault. Release 0.5 neither sends nor reads it
  */
-public record Lease(Limit whole, List<Limit> lanes, int nodes, CallCounts total, int unconfirmed) implements Encodable {
+public record BudgetLease(Limit whole, List<Limit> lanes, int nodes, CallCounts total, int unconfirmed)
+        implements Encodable {
     static final int WHOLE_BIT = 1 << Priority.SERVICES.size();
 
     /** Each lane of polls gets no more of the whole rate. */
@@ -61,17 +62,17 @@ public record Lease(Limit whole, List<Limit> lanes, int nodes, CallCounts total,
     }
 
     /** What holds without an owner: the declared rates, in equal shares. A rate of 0 declares none. */
-    public static Lease declared(int perS, int refundsPerS, int payoutsPerS, int nodes) {
+    public static BudgetLease declared(int perS, int refundsPerS, int payoutsPerS, int nodes) {
         List<Limit> lanes = Priority.SERVICES.stream()
                 .map(lane -> Limit.declared(
                         lane == Priority.REFUND ? refundsPerS : lane == Priority.PAYOUT ? payoutsPerS : 0))
                 .toList();
-        return new Lease(Limit.declared(perS), lanes, Math.max(1, nodes), new CallCounts(), 0);
+        return new BudgetLease(Limit.declared(perS), lanes, Math.max(1, nodes), new CallCounts(), 0);
     }
 
     /** @param part above 0 */
-    Lease times(double part) {
-        return new Lease(
+    BudgetLease times(double part) {
+        return new BudgetLease(
                 whole.times(part), lanes.stream().map(lane -> lane.times(part)).toList(), nodes, total, unconfirmed);
     }
 
@@ -131,8 +132,8 @@ public record Lease(Limit whole, List<Limit> lanes, int nodes, CallCounts total,
         total.writeSigns(out.number(unconfirmed));
     }
 
-    static Lease read(Decoder in) {
-        Lease lease = new Lease(
+    static BudgetLease read(Decoder in) {
+        BudgetLease lease = new BudgetLease(
                 Limit.read(in),
                 in.list(Limit::read),
                 in.count(),

@@ -15,7 +15,7 @@ import pay.tessaly.cluster.host.StoreException;
  *
  * <p>One loop changes it, and any may read it.
  */
-final class Lease {
+final class ArchiveLease {
     private static final long LOOK_EVERY_MS = 1000;
 
     /** Several looks in a row have failed by then. */
@@ -33,7 +33,7 @@ final class Lease {
     private volatile boolean hasLooked;
     private long triedMs;
 
-    Lease(Loop loop, ObjectStore store, Names names, String url, Consumer<String> onFailure) {
+    ArchiveLease(Loop loop, ObjectStore store, Names names, String url, Consumer<String> onFailure) {
         this.loop = loop;
         this.store = store;
         this.names = names;
