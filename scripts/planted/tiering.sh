@@ -9,6 +9,7 @@ plant refund-encloses-nothing eviction-stories leader/CheckoutLeader 'encloseUnl
 plant repeat-encloses-nothing eviction-stories leader/CheckoutLeader 'context.history().enclose(submit.id());' ''
 plant chargeback-encloses-nothing eviction-stories reconcile/CheckoutsRead 'Stream.of(fact.parent().owner())' 'Stream.empty()'
 plant index-lacks-evicted-keys eviction-stories store/HistoryFile 'item.position() < end)' 'item.position() < end && item.local() != null)'
+plant ended-hold-stays eviction-stories:14 checkout/OldRecords 'parkedUntilMs < nextDueMs' 'parkedUntilMs == ParkedTimes.NEVER_PARKED'
 plant rebuild-needs-the-store eviction-stories replica/Import 'if (!isTiered)' 'if (true)'
 plant earlier-store-forgotten eviction-stories placement/Tiering 'archive == null || !archive.stage().protects()' 'archive == null'
 plant predecessor-not-asked eviction-stories tier/SegmentReader 'mark.isEmpty()' true

@@ -1,6 +1,7 @@
 package pay.tessaly.simulation.backup;
 
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -35,6 +36,9 @@ final class EvictedOrders {
 
     /** Longer than a replica keeps what it has fetched. */
     private static final long FORGOTTEN_MS = 11_000;
+
+    /** A hold's week, and an hour for the skew that its shard allows for. */
+    private static final long HOLD_STAYS_MS = Duration.ofDays(7).plusHours(1).toMillis();
 
     /** A record's key lies within these. */
     private static final int RECORD_START_BYTES = 32;
@@ -140,6 +144,13 @@ final class EvictedOrders {
     /** One that was a hold stays until the hold's deadline has passed, a week later. */
     private List<String> evictable() {
         return untouched.keySet().stream().filter(id -> !isManual(id)).toList();
+    }
+
+    /** The nodes are off meanwhile, since they would take too long to simulate. */
+    void outwaitHolds() {
+        world.machines().forEach(Machine::kill);
+        time.passMs(HOLD_STAYS_MS);
+        world.machines().forEach(Machine::start);
     }
 
     /** Lets the replicas forget what they have fetched. */
@@ -255,9 +266,17 @@ final class EvictedOrders {
         Promotion.expect(client.await("POST", path(id) + "/capture?wait=5", ""), "status", "completed");
     }
 
-    /** Each call about an old order gets a refusal that names the store. */
     void requireRefusals() {
-        String id = anyId();
+        requireRefusals(anyId());
+    }
+
+    /** Of those that were holds too. */
+    void requireRefusalsOfAll() {
+        untouched.keySet().forEach(this::requireRefusals);
+    }
+
+    /** Each call about an old order gets a refusal that names the store. */
+    private void requireRefusals(String id) {
         List<Reply> replies = new ArrayList<>();
         client.call("GET", path(id), "", replies::add);
         client.call("PUT", path(id), orderOf(id), replies::add);

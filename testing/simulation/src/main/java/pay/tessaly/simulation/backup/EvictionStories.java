@@ -50,7 +50,8 @@ public final class EvictionStories implements Scenario {
             EvictionStories::allRestartWithoutTheStore,
             EvictionStories::refundsStayOpenThroughASlowSplit,
             EvictionStories::refundsAreLostWithATrailingArchive,
-            EvictionStories::manyAreFetchedAtOnce);
+            EvictionStories::manyAreFetchedAtOnce,
+            EvictionStories::holdsLeaveAWeekLater);
 
     public static final int COUNT = STORIES.size();
 
@@ -128,6 +129,14 @@ public final class EvictionStories implements Scenario {
         Runnable mend = store.hangRanges();
         work.run();
         mend.run();
+    }
+
+    private void holdsLeaveAWeekLater() {
+        orders.outwaitHolds();
+        evict();
+        orders.rest();
+        withoutFetching(orders::requireRefusalsOfAll);
+        orders.useAll();
     }
 
     private void nodeIsRebuilt() {
