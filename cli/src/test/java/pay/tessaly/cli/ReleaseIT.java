@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.jar.JarFile;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.bouncycastle.openssl.PEMParser;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
@@ -91,9 +92,10 @@ class ReleaseIT {
                     .allSatisfy(name -> assertThat(daemon.resolveSibling(name)).exists());
         }
         try (var loader = new URLClassLoader(new URL[] {daemon.toUri().toURL()}, null)) {
-            assertThat(List.of(NodeCommand.class, LoadCommand.class, BenchCommand.class))
+            // Without Bouncy Castle, Netty would refuse a private key that isn't in PKCS #8.
+            assertThat(List.of(NodeCommand.class, PEMParser.class, LoadCommand.class, BenchCommand.class))
                     .filteredOn(type -> loader.findResource(type.getName().replace('.', '/') + ".class") != null)
-                    .containsExactly(NodeCommand.class);
+                    .containsExactly(NodeCommand.class, PEMParser.class);
         }
     }
 

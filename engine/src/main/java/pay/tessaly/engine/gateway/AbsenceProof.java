@@ -109,7 +109,10 @@ public final class AbsenceProof {
         });
     }
 
-    /** A row may be of no operation, which no search would ever show. A read by id has no lag, so it tells. */
+    /**
+     * Checks that the canary's operation exists. If its row were of none, no search would ever show it, and no absence
+     * could be proved again. A read by id has no lag, so it settles that.
+     */
     private void checkRow(SearchCanary.Sample canary, SearchCanary.Known known, Consumer<GatewayResult> then) {
         gateway().readAny(known.ref(), known.operation(), answer -> {
             boolean tells = answer.isOperation()

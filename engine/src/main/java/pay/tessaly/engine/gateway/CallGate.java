@@ -24,7 +24,10 @@ final class CallGate {
         }
     }
 
-    /** One that is pending has no row in the feed, so a restore couldn't notice that the archive lacks it. */
+    /**
+     * These also wait until the store has recorded any switch of the archive's kind. One that is pending has no row in
+     * the feed, so a restore couldn't notice that the archive lacks it, and could pay it again.
+     */
     private static boolean paysOut(OperationRef ref) {
         return switch (ref.kind()) {
             case REFUND, REVERSAL, PAYOUT -> true;

@@ -83,7 +83,11 @@ final class LostTransfers {
                 || (ref.kind() == Kind.PAYOUT && gateways.roster().count() > 1);
     }
 
-    /** Once the feed is judged, an unknown payout is booked in one step with its returns. A known one's may still be on their way. */
+    /**
+     * Whether the books may lack a return of this payout, so that a client who sends it again would be told that it was
+     * paid. Once the feed is compared, an unknown payout is booked in one step with its returns. A known payout's
+     * return may be in the feed and not yet booked.
+     */
     boolean mayLackReturn(LedgerCommand.PayOut asked) {
         if (reactor.loop().nowMs() - feed.judgedUpToMs() >= sincePromotion.ms()) {
             return true;
@@ -258,7 +262,10 @@ final class LostTransfers {
         return isElsewhere;
     }
 
-    /** A call that the command leaves open mustn't be held for good. */
+    /**
+     * If the shard ignores the command, the call stays open. It then goes on in the usual way after a while, or it
+     * would be held for ever.
+     */
     private void book(Command command, BooleanSupplier isHeld, Runnable otherwise) {
         leader.propose(command);
         leader.later(SEARCH_AGAIN_MS, () -> {

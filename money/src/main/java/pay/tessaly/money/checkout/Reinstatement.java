@@ -26,7 +26,10 @@ import pay.tessaly.money.saga.Step;
  * @param traces at most one for each step, apart from reversals
  */
 record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
-    /** Takes the authorization and the captures. One with reversals is kept from ending, as by an entry, until {@link #end}. */
+    /**
+     * Takes the authorization and the captures. A checkout with reversals must not become final before they are taken,
+     * so it counts one more unposted entry until {@link #end}.
+     */
     void begin() {
         checkout.unposted += hasReversals() ? 1 : 0;
         Step authorization = steps().authorization();
@@ -41,7 +44,8 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
                 // These captures were due at the pass, and one that failed alone leaves no void.
                 PerLeg.of(checkout).declineUnopened(checkout, context);
             } else if (isChargedAtItsPass() && context.level().atLeast(FeatureLevel.V0_6)) {
-                // It may have been canceled with no void made, and no call of its shop would come before the charge.
+                // The lost cluster may have confirmed a cancel without making a void. If the shopper now passed the
+                // challenge, the card would be charged before the shop could say so again.
                 undo(Reason.TIMED_OUT);
             }
             return;
