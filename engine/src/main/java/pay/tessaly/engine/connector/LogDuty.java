@@ -100,8 +100,9 @@ public final class LogDuty implements Duty {
         }
         if (!readAccount.equals(log.account())) {
             readAccount = log.account();
+            var pages = new PageReads(leader, loop::nowMs, line::list);
             readers = IntStream.range(0, TransactionLog.READERS)
-                    .mapToObj(index -> new LogReader(index, leader, log, line::list, () -> busyMs = loop.nowMs()))
+                    .mapToObj(index -> new LogReader(index, leader, log, pages, () -> busyMs = loop.nowMs()))
                     .toList();
         }
         long nowMs = loop.nowMs();

@@ -2,7 +2,6 @@ package pay.tessaly.engine.connector;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Consumer;
 import pay.tessaly.cluster.statemachine.Leader;
 
 /**
@@ -20,15 +19,6 @@ final class LogReader {
 
     private static final int PARTS = 4;
     private static final int MAX_COMMAND_TRANSACTIONS = 500;
-    private static final long FIRST_TIMEOUT_MS = 2000;
-    private static final long MAX_TIMEOUT_MS = 30_000;
-    private static final long FIRST_PAUSE_MS = 125;
-    private static final int MAX_DOUBLINGS = 7;
-
-    /** Makes one request for a page. */
-    interface Source {
-        void list(long fromS, long toS, String after, long timeoutMs, Consumer<Connector.Page> then, Runnable failed);
-    }
 
     private static final class Window {
         final long fromS;
@@ -47,17 +37,17 @@ final class LogReader {
     private final String account;
     private final Leader leader;
     private final TransactionLog log;
-    private final Source source;
+    private final PageReads pages;
     private final Runnable onNews;
     private final List<Window> windows = new ArrayList<>();
     private long askedUntilS;
 
     /** @param onNews runs when it has found a transaction that the log lacks */
-    LogReader(int index, Leader leader, TransactionLog log, Source source, Runnable onNews) {
+    LogReader(int index, Leader leader, TransactionLog log, PageReads pages, Runnable onNews) {
         this.index = index;
         this.leader = leader;
         this.log = log;
-        this.source = source;
+        this.pages = pages;
         this.onNews = onNews;
         account = log.account();
         askedUntilS = log.readUntilS(index);
@@ -92,20 +82,13 @@ final class LogReader {
             waiting += window.newestFirst.size();
             if (!window.isStarted) {
                 window.isStarted = true;
-                read(window, "", 0);
+                read(window, "");
             }
         }
     }
 
-    private void read(Window window, String after, int failures) {
-        int doublings = Math.min(failures, MAX_DOUBLINGS);
-        source.list(
-                window.fromS,
-                window.toS,
-                after,
-                Math.min(FIRST_TIMEOUT_MS << doublings, MAX_TIMEOUT_MS),
-                page -> leader.ifLeading(() -> take(window, page)),
-                () -> leader.later(FIRST_PAUSE_MS << doublings, () -> read(window, after, failures + 1)));
+    private void read(Window window, String after) {
+        pages.read(window.fromS, window.toS, after, page -> take(window, page));
     }
 
     private void take(Window window, Connector.Page page) {
@@ -121,7 +104,7 @@ final class LogReader {
             window.newestFirst.addAll(page.transactions());
             window.isDone = page.next().isEmpty();
             if (!window.isDone) {
-                read(window, page.next(), 0);
+                read(window, page.next());
             }
         }
         goOn();
