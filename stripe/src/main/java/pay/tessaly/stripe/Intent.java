@@ -46,6 +46,11 @@ record Intent(JsonNode json, JsonNode charge) {
         return is("canceled");
     }
 
+    /** Whether it was canceled while it had a hold. The connector also cancels declined ones by itself. */
+    boolean isReleased() {
+        return isCanceled() && charge.path("status").asString("").equals("succeeded");
+    }
+
     /**
      * Whether it has failed for us, but could still get a hold: from a shopper who has its client secret, or from a held-up confirmation
      * that falls back on its customer's default source.
@@ -66,9 +71,7 @@ record Intent(JsonNode json, JsonNode charge) {
     }
 
     private Operation.State holdState() {
-        if (is("requires_capture")
-                || isCaptured()
-                || (isCanceled() && charge.path("status").asString("").equals("succeeded"))) {
+        if (is("requires_capture") || isCaptured() || isReleased()) {
             return new Operation.Held(
                     1000 * charge.path("created").asLong(0),
                     1000

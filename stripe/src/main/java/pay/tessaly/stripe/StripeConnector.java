@@ -162,7 +162,7 @@ public final class StripeConnector implements Connector {
                             case VOID ->
                                 add.accept(
                                         all.size() == 1
-                                                        && intent.isCanceled()
+                                                        && intent.isReleased()
                                                         && ref.part().isEmpty()
                                                 ? List.of(intent.voided(reference, Map.of()))
                                                 : List.of());

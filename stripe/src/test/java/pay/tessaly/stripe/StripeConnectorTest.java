@@ -117,6 +117,17 @@ class StripeConnectorTest {
         assertThat(stripe.paths().getLast()).isEqualTo("POST /v1/payment_intents/pi_1/cancel");
     }
 
+    @ParameterizedTest
+    @CsvSource({"succeeded, 1", "failed, 0"})
+    void onlyTheCancelOfAHoldIsShownAsItsOrdersVoid(String charge, int voids) {
+        stripe.then(
+                200,
+                "{'object': 'list', 'data': [{'id': 'ch_1', 'status': '%s', 'payment_intent': %s}]}"
+                        .formatted(charge, intent("canceled", ", 'latest_charge': 'ch_1'")));
+        Object found = stripe.<List<Operation>>run((errand, then) -> connector.search(errand, "shop:v:c1::1", then));
+        assertThat((List<?>) found).hasSize(voids);
+    }
+
     @Test
     void aCustomerWithoutACardIsNeverSent() {
         assertThat(stateOf(create("authorization", HOLD, 900, "USD", "cus_1:")))

@@ -412,6 +412,9 @@ final class CallSafety {
         if (found == GatewayResult.Nothing.REFERENCE_TAKEN && !use.oursMayHaveRun()) {
             onEarlierUseOfId();
             return true;
+        } else if (found == GatewayResult.Nothing.REFERENCE_TAKEN && kind == OperationRef.Kind.VOID) {
+            // It is of another of the order's holds. Unless this one is sent again, its hold stays for good.
+            return true;
         }
         if (found == GatewayResult.Nothing.REFERENCE_TAKEN || found == GatewayResult.Nothing.MISMATCH) {
             raise(Doubt.MISMATCH);

@@ -227,6 +227,13 @@ class CallSafetyTest {
     }
 
     @Test
+    void aVoidIsSentAgainBesideThatOfAnotherHold() {
+        CallSafety safety = safety(UNBOUNDED, Kind.VOID, Origin.EARLIER_LEADER, WINDOW_MS);
+        safety.onLookedUp(REFERENCE_TAKEN, 60_000, 60_000, 60_000);
+        assertThat(safety.trySend(60_000)).isTrue();
+    }
+
+    @Test
     void anOperationWithOtherTermsFailsNoCallThatMayHaveMadeIt() {
         CallSafety inherited = safety(BOUNDED, Kind.PAYOUT, Origin.EARLIER_LEADER, WINDOW_MS);
         CallSafety restored = safety(BOUNDED, Kind.PAYOUT, Origin.LOST_CLUSTER, WINDOW_MS);
