@@ -1,5 +1,7 @@
 package pay.tessaly.api.console;
 
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.api.Problem;
 import java.util.Comparator;
 import java.util.List;
 import pay.tessaly.api.Exchange;
@@ -47,10 +49,7 @@ final class PaymentLists {
     }
 
     void stuck(Exchange exchange) {
-        serveCheckouts(
-                exchange,
-                new InspectionQuery.Stuck(
-                        leastWaitMs(exchange), limit(exchange, MAX_STUCK) + 1, ShardList.after(exchange)));
+        serveCheckouts(exchange, new InspectionQuery.Stuck(wanted(exchange)));
     }
 
     void recent(Exchange exchange) {
@@ -58,8 +57,7 @@ final class PaymentLists {
     }
 
     void stuckTransfers(Exchange exchange) {
-        var query = new InspectionQuery.StuckTransfers(
-                leastWaitMs(exchange), limit(exchange, MAX_STUCK) + 1, ShardList.after(exchange));
+        var query = new InspectionQuery.StuckTransfers(wanted(exchange));
         transfers.serve(exchange, query, (each, json) -> show(each, exchange, json));
     }
 
@@ -67,8 +65,19 @@ final class PaymentLists {
         checkouts.serve(exchange, query, (each, json) -> new TimelineView(exchange, each).summary(json));
     }
 
-    private static long leastWaitMs(Exchange exchange) {
-        return exchange.target().whole("for_s", 0, MAX_STUCK_S, DEFAULT_STUCK_S) * 1000L;
+    private static InspectionQuery.Wanted wanted(Exchange exchange) {
+        String cause = exchange.target().parameter("cause");
+        if (cause != null) {
+            if (!cause.equals(Json.name(Cause.NEEDS_OPERATOR))) {
+                throw Problem.invalid("cause", "must be needs_operator, or be left out");
+            }
+            exchange.requireLevel(FeatureLevel.V0_7);
+        }
+        return new InspectionQuery.Wanted(
+                exchange.target().whole("for_s", 0, MAX_STUCK_S, DEFAULT_STUCK_S) * 1000L,
+                limit(exchange, MAX_STUCK) + 1,
+                ShardList.after(exchange),
+                cause != null);
     }
 
     private static int limit(Exchange exchange, int most) {

@@ -14,6 +14,7 @@ calls:
     query: [after]
     parameters:
       - {name: for_s, in: query, description: The least wait., schema: {type: integer, minimum: 0, default: 10}}
+      - {name: cause, in: query, description: Only those that wait for an operator., schema: {type: string, enum: [needs_operator]}}
       - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 50}}
     answers: {200: InspectedCheckouts}
   GET /v1/stuck-transfers:
@@ -22,6 +23,7 @@ calls:
     query: [after]
     parameters:
       - {name: for_s, in: query, description: The least wait., schema: {type: integer, minimum: 0, default: 10}}
+      - {name: cause, in: query, description: Only those that wait for an operator., schema: {type: string, enum: [needs_operator]}}
       - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 500, default: 50}}
     answers: {200: StuckTransfers}
   POST /v1/stuck-calls/settle:

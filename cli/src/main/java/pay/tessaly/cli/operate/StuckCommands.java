@@ -45,15 +45,18 @@ public final class StuckCommands extends RemoteCommand {
                             paramLabel = "SECONDS",
                             defaultValue = "10",
                             description = "The least wait (default: ${DEFAULT-VALUE}).")
-                    int forS)
+                    int forS,
+            @Option(names = "--needs-operator", description = "Only those that you must settle.") boolean needsOperator)
             throws InterruptedException {
-        Map<String, Object> query = fields("for_s", forS, "limit", MOST_LISTED);
+        Map<String, Object> query = fields("for_s", forS, "limit", MOST_LISTED, "cause", needsOperator ? "needs_operator" : null);
         JsonNode checkouts = remote().get("/v1/stuck-checkouts", query);
         JsonNode transfers = remote().get("/v1/stuck-transfers", query);
         ArrayNode all = JsonNodeFactory.instance.arrayNode();
         transfers.path("transfers").forEach(all::add);
         checkouts.path("checkouts").forEach(each -> all.add(((ObjectNode) each).put("type", "checkout")));
-        if (all.isEmpty()) {
+        if (all.isEmpty() && needsOperator) {
+            output.say(all, "No stuck payment needs an operator.");
+        } else if (all.isEmpty()) {
             NoneStuck.tell(remote(), output, "payment", forS, "/v1/stuck-checkouts", "/v1/stuck-transfers");
         } else {
             output.list(all, "type", "id", "waiting/cause", "waiting/for_ms", "waiting/references");

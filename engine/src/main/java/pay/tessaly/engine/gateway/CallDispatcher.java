@@ -318,6 +318,13 @@ public final class CallDispatcher {
         open.forEach(action);
     }
 
+    /** It unpacks no other call, since a brownout leaves tens of thousands open. */
+    public void forEachCallNeedingOperator(Consumer<GatewayCall> action) {
+        open.awake()
+                .filter(each -> each.whyInDoubt() == CallProgress.Doubt.UNPROVABLE)
+                .forEach(each -> action.accept(each.call()));
+    }
+
     /** Only the leader knows the gateway's id of an operation that is pending. */
     public List<OperationRef> pendingAs(String operation) {
         return open.awake()

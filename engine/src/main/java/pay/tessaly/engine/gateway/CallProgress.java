@@ -66,6 +66,10 @@ public record CallProgress(
         return equals(held(ref));
     }
 
+    public boolean needsOperator() {
+        return doubt == Doubt.UNPROVABLE;
+    }
+
     public boolean outcomeUnknown() {
         return doubt != Doubt.NONE;
     }

@@ -208,12 +208,15 @@ final class InFlightCall extends PackedCall {
         long leftMs = activity == Activity.PAUSED
                 ? Math.max(0, pauseEndMs - dispatcher.loop().nowMs())
                 : 0;
-        Doubt why = doubt != null && pending == null ? doubt.safety().doubt() : Doubt.NONE;
+        return new CallProgress(ref(), activity, requests, lastResult, whyInDoubt(), leftMs);
+    }
+
+    Doubt whyInDoubt() {
         if (idWasTooLong) {
-            why = dispatcher.level().atLeast(FeatureLevel.V0_5) ? Doubt.ID_TOO_LONG : Doubt.UNPROVABLE;
+            return dispatcher.level().atLeast(FeatureLevel.V0_5) ? Doubt.ID_TOO_LONG : Doubt.UNPROVABLE;
         }
-        return new CallProgress(
-                ref(), activity, requests, lastResult, unknown && why == Doubt.NONE ? Doubt.NO_OUTCOME : why, leftMs);
+        Doubt why = doubt != null && pending == null ? doubt.safety().doubt() : Doubt.NONE;
+        return unknown && why == Doubt.NONE ? Doubt.NO_OUTCOME : why;
     }
 
     /** Makes the next request, if this replica is sure that it still leads. Returns whether it did. */

@@ -1,5 +1,7 @@
 package pay.tessaly.engine.leader;
 
+import pay.tessaly.money.saga.GatewayCall;
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
 
@@ -60,7 +62,7 @@ public final class Inspector {
     Reply answer(InspectionQuery query, long wallMs) {
         return switch (query) {
             case InspectionQuery.One(String id, boolean redrive) -> one(id, redrive);
-            case InspectionQuery.Stuck(long forMs, int limit, WaitRank after) -> stuck(wallMs - forMs, limit, after);
+            case InspectionQuery.Stuck(InspectionQuery.Wanted wanted) -> stuck(wanted, wallMs - wanted.forMs());
             case InspectionQuery.StuckTransfers asked ->
                 OpenTransfer.answer(
                         asked,
@@ -131,9 +133,9 @@ public final class Inspector {
     }
 
     /** It goes by the open calls, since unpacking every open checkout would hold the reactor up in a brownout. */
-    private Reply stuck(long latestMs, int limit, WaitRank after) {
+    private Reply stuck(InspectionQuery.Wanted wanted, long latestMs) {
         Map<String, Long> sinceMs = new HashMap<>();
-        dispatcher.forEachCall(call -> {
+        Consumer<GatewayCall> note = call -> {
             if (call.ref().kind() != OperationRef.Kind.REFUND) {
                 long callMs = call.ref().attempt() == 1
                         ? call.sinceMs()
@@ -142,18 +144,23 @@ public final class Inspector {
                     sinceMs.merge(call.ref().owner(), callMs, Math::min);
                 }
             }
-        });
-        Stream.concat(orchestrator.unpackedCheckouts(), heldByRestore())
+        };
+        if (wanted.needsOperator()) {
+            dispatcher.forEachCallNeedingOperator(note);
+        } else {
+            dispatcher.forEachCall(note);
+            Stream.concat(orchestrator.unpackedCheckouts(), heldByRestore())
                 .filter(each -> !each.isIdle() && each.changedAtMs() <= latestMs)
                 .forEach(each -> sinceMs.merge(each.key(), each.changedAtMs(), Math::min));
+        }
         PriorityQueue<WaitRank> longest = sinceMs.entrySet().stream()
                 .map(each -> new WaitRank(each.getValue(), each.getKey()))
-                .filter(rank -> rank.isAfter(after))
+                .filter(rank -> rank.isAfter(wanted.after()))
                 .collect(toCollection(PriorityQueue::new));
         return list(
                 sinceMs.size(),
                 Stream.generate(longest::remove).map(this::inspectStuck),
-                Math.min(limit, longest.size()));
+                Math.min(wanted.limit(), longest.size()));
     }
 
     private Stream<Checkout> heldByRestore() {

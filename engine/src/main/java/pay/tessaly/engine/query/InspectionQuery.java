@@ -17,9 +17,44 @@ public sealed interface InspectionQuery extends Encodable {
         }
     }
 
-    record Stuck(long forMs, int limit, WaitRank after) implements InspectionQuery {}
+    /**
+     * Which of the stuck are wanted.
+     *
+     * @param needsOperator only those with a call that nothing can prove. Since V0_7
+     */
+    record Wanted(long forMs, int limit, WaitRank after, boolean needsOperator) {
+        private static final int NEEDS_OPERATOR = 10;
 
-    record StuckTransfers(long forMs, int limit, WaitRank after) implements InspectionQuery {}
+        /** A first page keeps release 0.2's form. A later one has a tag of its own, since V0_3. */
+        private void write(int firstTag, int laterTag, Encoder out) {
+            if (needsOperator) {
+                out.number(NEEDS_OPERATOR);
+            }
+            if (after.equals(WaitRank.START)) {
+                out.number(firstTag).number(forMs).number(limit);
+            } else {
+                after.write(out.number(laterTag).number(forMs).number(limit));
+            }
+        }
+
+        private static Wanted read(Decoder in, boolean isFirstPage, boolean needsOperator) {
+            return new Wanted(in.number(), in.count(), isFirstPage ? WaitRank.START : WaitRank.read(in), needsOperator);
+        }
+    }
+
+    record Stuck(Wanted wanted) implements InspectionQuery {
+        @Override
+        public int limit() {
+            return wanted.limit;
+        }
+    }
+
+    record StuckTransfers(Wanted wanted) implements InspectionQuery {
+        @Override
+        public int limit() {
+            return wanted.limit;
+        }
+    }
 
     record Recent(int limit) implements InspectionQuery {}
 
@@ -56,8 +91,8 @@ public sealed interface InspectionQuery extends Encodable {
     default void write(Encoder out) {
         switch (this) {
             case One(String id, boolean redrive) -> out.number(0).text(id).flag(redrive);
-            case Stuck(long forMs, int limit, WaitRank after) -> writePage(1, 4, forMs, limit, after, out);
-            case StuckTransfers(long forMs, int limit, WaitRank after) -> writePage(3, 5, forMs, limit, after, out);
+            case Stuck(Wanted wanted) -> wanted.write(1, 4, out);
+            case StuckTransfers(Wanted wanted) -> wanted.write(3, 5, out);
             case Recent(int limit) -> out.number(2).number(limit);
             case PreviewRefunds(String id, long amount) ->
                 out.number(8).text(id).number(amount);
@@ -68,24 +103,14 @@ public sealed interface InspectionQuery extends Encodable {
         }
     }
 
-    /** A first page keeps release 0.2's form. A later one has a tag of its own, since V0_3. */
-    private static void writePage(int firstTag, int laterTag, long forMs, int limit, WaitRank after, Encoder out) {
-        if (after.equals(WaitRank.START)) {
-            out.number(firstTag).number(forMs).number(limit);
-        } else {
-            after.write(out.number(laterTag).number(forMs).number(limit));
-        }
-    }
-
     static InspectionQuery read(Decoder in) {
+        boolean needsOperator = in.skipIf(Wanted.NEEDS_OPERATOR);
         int tag = in.count();
         return switch (tag) {
             case 0 -> new One(in.text(), in.flag());
-            case 1 -> new Stuck(in.number(), in.count(), WaitRank.START);
+            case 1, 4 -> new Stuck(Wanted.read(in, tag == 1, needsOperator));
             case 2 -> new Recent(in.count());
-            case 3 -> new StuckTransfers(in.number(), in.count(), WaitRank.START);
-            case 4 -> new Stuck(in.number(), in.count(), WaitRank.read(in));
-            case 5 -> new StuckTransfers(in.number(), in.count(), WaitRank.read(in));
+            case 3, 5 -> new StuckTransfers(Wanted.read(in, tag == 3, needsOperator));
             case 6 -> new FailedLate(in.text(), in.list(Decoder::text));
             case 7 -> new PendingAs(in.text());
             case 8 -> new PreviewRefunds(in.text(), in.number());

@@ -61,10 +61,12 @@ public record OpenTransfer(OperationRef ref, String currency, long amount, long 
     }
 
     public static Reply answer(InspectionQuery.StuckTransfers query, Stream<OpenTransfer> open, long wallMs) {
-        List<OpenTransfer> stuck =
-                open.filter(each -> each.createdAtMs <= wallMs - query.forMs()).toList();
+        InspectionQuery.Wanted wanted = query.wanted();
+        List<OpenTransfer> stuck = open.filter(each -> each.createdAtMs <= wallMs - wanted.forMs())
+                .filter(each -> !wanted.needsOperator() || each.calls.stream().anyMatch(CallProgress::needsOperator))
+                .toList();
         List<OpenTransfer> first = stuck.stream()
-                .filter(each -> each.rank().isAfter(query.after()))
+                .filter(each -> each.rank().isAfter(wanted.after()))
                 .sorted(OLDEST_FIRST)
                 .limit(query.limit())
                 .toList();

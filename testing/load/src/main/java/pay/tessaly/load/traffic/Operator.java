@@ -54,18 +54,14 @@ public final class Operator implements Closeable {
     }
 
     private void look(String list, String after) {
-        String target = "/v1/stuck-" + list + "?for_s=2&limit=500"
+        String target = "/v1/stuck-" + list + "?cause=needs_operator&for_s=2&limit=500"
                 + (after.isEmpty() ? "" : "&after=" + URLEncoder.encode(after, UTF_8));
         connections.get(nodes.pick(random, Nodes.NONE), target, Connections.SILENCE_MS, answer -> {
             if (answer.status() != 200) {
                 return;
             }
             JsonNode page = Json.MAPPER.readTree(answer.body());
-            for (JsonNode waiting : page.findValues("waiting")) {
-                if (waiting.path("cause").asString("").equals("needs_operator")) {
-                    waiting.path("references").forEach(reference -> inquire(reference.asString()));
-                }
-            }
+            page.findValues("references").forEach(all -> all.forEach(reference -> inquire(reference.asString())));
             if (page.path("more").asBoolean(false) && !looks.isCancelled()) {
                 look(list, page.path("next").asString());
             }

@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.stripe;
 
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -270,6 +271,52 @@ class QuietStripeTest {
         world.client().await("POST", "/v1/stuck-calls/settle", word);
         time.passMs(MINUTE_MS);
         assertThat(statusOf(world, "/v1/checkouts/odd")).isEqualTo("compensated");
+    }
+
+    @Test
+    void theFewThatNeedAnOperatorCanBeListedAlone() {
+        World world = found(2, DAY_MS);
+        storeErrors(world, DAY_MS);
+        var refusal =
+                new Response(400, Headers.JSON, "{\"error\": {\"type\": \"invalid_request_error\"}}".getBytes(UTF_8));
+        world.gateway().intercept(request -> request.target().endsWith("/capture") ? refusal : null);
+        put(world, "/v1/checkouts/odd", ORDER.formatted("USD"));
+        time.passMs(MINUTE_MS);
+        world.gateway().setWeather(Weather.parse("{\"drop_request\": 1}"));
+        put(world, "/v1/checkouts/slow", ORDER.formatted("USD"));
+        put(world, "/v1/checkouts/c/refunds/slow", "{'seller': 's1', 'amount': 1}");
+        time.passMs(20_000);
+
+        assertThat(stuck(world, "checkouts", "")).containsExactly("odd", "slow");
+        assertThat(stuck(world, "checkouts", "?cause=needs_operator")).containsExactly("odd");
+        assertThat(stuck(world, "transfers", "")).containsExactly("r", "p", "slow");
+        assertThat(stuck(world, "transfers", "?cause=needs_operator")).containsExactly("r", "p");
+        String first = "?cause=needs_operator&limit=1";
+        String next = world.client().get("/v1/stuck-transfers" + first).path("next").asString();
+        assertThat(stuck(world, "transfers", first + "&after=" + next)).containsExactly("p");
+        assertThat(world.client().await("GET", "/v1/stuck-checkouts?cause=ledger", "").status()).isEqualTo(422);
+    }
+
+    private static Stream<String> stuck(World world, String kind, String query) {
+        JsonNode page = world.client().get("/v1/stuck-" + kind + query);
+        return page.path(kind).valueStream().map(each -> each.path("id").asString());
+    }
+
+    /** Stripe lists no charge for a challenge, so a search for the void finds only the first card's intent, which is canceled too. */
+    @Test
+    void aLostVoidOfASecondCardIsSentAgain() {
+        World world = found(1, DAY_MS);
+        String options = "'tok_decline', 'three_d_secure': {'return_url': 'https://shop/'}, 'retry_until': '%s'"
+                .formatted(Instant.ofEpochMilli(Timeline.EPOCH_MS + DAY_MS));
+        put(world, "/v1/checkouts/two?wait=9", ORDER.formatted("USD").replace("'pm_card_visa'", options));
+        assertThat(put(world, "/v1/checkouts/two/attempts/2?wait=9", "{'payment_method': 'tok_3ds'}").text("status"))
+                .isEqualTo("requires_action");
+        world.gateway().setWeather(Weather.parse("{\"drop_request\": 1}"));
+        world.client().await("POST", "/v1/checkouts/two/cancel", "");
+        time.passMs(15_000);
+        world.gateway().setWeather(Weather.INSTANT);
+        time.passMs(30_000);
+        assertThat(statusOf(world, "/v1/checkouts/two")).isEqualTo("compensated");
     }
 
     @Test
