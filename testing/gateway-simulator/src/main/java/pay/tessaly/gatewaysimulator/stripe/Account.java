@@ -48,8 +48,8 @@ record Account(Stored stored, Backend backend, Consumer<Integer> made) {
     }
 
     Intent ofCharge(String id, int statusIfMissing) {
-        Intent intent = stored.intents.get(id.replaceFirst("^ch_", "pi_"));
-        if (intent == null || !id.startsWith("ch_") || !hasCharge(intent)) {
+        Intent intent = id.startsWith("ch_") ? stored.intents.get("pi_" + id.substring("ch_".length())) : null;
+        if (intent == null || !hasCharge(intent)) {
             throw ApiError.missing(statusIfMissing, "charge", id);
         }
         return expired(intent);

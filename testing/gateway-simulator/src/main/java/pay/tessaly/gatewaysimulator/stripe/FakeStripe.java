@@ -7,7 +7,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.EnumMap;
-import java.util.HashSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +25,7 @@ import pay.tessaly.http.Request;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
-/** One Stripe account in a sandbox. This object is the lock for all its state, and is taken before any of the book's. */
+/** One Stripe account in a sandbox. This object is the lock for all its state but the concurrent sets and maps, and is taken before any of the book's. */
 public final class FakeStripe implements Provider {
     /** Those in which the account settles, until its terms are changed. The first is its default. */
     public static final List<String> CURRENCIES = List.of("usd", "eur", "gbp", "jpy");
@@ -33,10 +33,10 @@ public final class FakeStripe implements Provider {
     static final String VERSION = "2026-09-30.endive";
 
     Stored stored = new Stored();
-    final Set<String> runningKeys = new HashSet<>();
+    final Set<String> runningKeys = ConcurrentHashMap.newKeySet();
 
     /** Those that a write is running on. */
-    final Set<String> lockedIntents = new HashSet<>();
+    final Set<String> lockedIntents = ConcurrentHashMap.newKeySet();
 
     private final SecretKeySpec webhookSecret;
     private final TokenBucket allCalls = new TokenBucket();

@@ -1,5 +1,7 @@
 package pay.tessaly.gatewaysimulator.stripe;
 
+import java.util.concurrent.ConcurrentMap;
+import java.util.concurrent.ConcurrentHashMap;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import java.util.ArrayList;
@@ -25,7 +27,7 @@ final class Stored {
     /** In the order of their times. */
     List<Transaction> transactions = new ArrayList<>();
 
-    Map<String, Key> keys = new HashMap<>();
+    ConcurrentMap<String, Key> keys = new ConcurrentHashMap<>();
 
     /** Each endpoint's first answer, against which its others are packed. */
     Map<Endpoint, String> samples = new EnumMap<>(Endpoint.class);

@@ -1,5 +1,6 @@
 package pay.tessaly.gatewaysimulator.stripe;
 
+import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -24,21 +25,24 @@ import tools.jackson.databind.node.ObjectNode;
 /**
  * Takes a request through Stripe's layers, in their order: the rate limits, the parameters' names, the idempotency key, the object's
  * lock, and the call itself. Only what the call itself answers is stored under the key, and that includes its 500.
+ *
+ * <p>A request takes the fake's lock once, and its answer is written out and packed after that. Otherwise all event loops queue for the lock
+ * at thousands of requests a second, and the nodes see an outage.
  */
 record StripeDialect(FakeStripe fake, Backend backend) implements Dialect {
     private static final int KEY_CHARS_MAX = 255;
 
-    private record Answer(int status, String body, boolean hasBegun) {
+    private record Answer(int status, ObjectNode body, boolean hasBegun) {
         static Answer of(Supplier<ObjectNode> call) {
             try {
-                return new Answer(200, call.get().toString(), true);
+                return new Answer(200, call.get(), true);
             } catch (ApiError error) {
                 return of(error);
             }
         }
 
         static Answer of(ApiError error) {
-            return new Answer(error.status, error.body().toString(), !error.precedesTheCall());
+            return new Answer(error.status, error.body(), !error.precedesTheCall());
         }
     }
 
@@ -61,11 +65,12 @@ record StripeDialect(FakeStripe fake, Backend backend) implements Dialect {
     private String referenceOf(Call call, Form form) {
         String label = call.endpoint() == Endpoint.CAPTURE ? Account.CAPTURE_LABEL : Account.LABEL;
         String given = form.text("metadata[" + label + "reference]");
+        if (!given.isEmpty() || call.id().isEmpty()) {
+            return given;
+        }
         synchronized (fake) {
             Intent intent = fake.stored.intents.get(call.id());
-            return given.isEmpty() && intent != null
-                    ? intent.metadata.getOrDefault(Account.LABEL + "reference", "")
-                    : given;
+            return intent == null ? "" : intent.metadata.getOrDefault(Account.LABEL + "reference", "");
         }
     }
 
@@ -110,53 +115,64 @@ record StripeDialect(FakeStripe fake, Backend backend) implements Dialect {
                 throw new ApiError(404, "invalid_request_error", "", "Unrecognized request URL.");
             }
             Form form = Form.of(request);
-            String reference = referenceOf(call, form);
+            Supplier<Work> rest;
             synchronized (fake) {
-                String limit = fake.limitMetBy(call.endpoint(), backend.nowUs());
-                if (!limit.isEmpty()) {
-                    backend.noteFault(reference);
-                    return new Work.Answer(reference, () -> overLimit(limit));
-                }
-                if (fake.stored.terms.forbidden().contains(call.endpoint().route)) {
-                    throw new ApiError(403, "invalid_request_error", "", "The key lacks the permission for this call.");
-                }
-                form.allowOnly(call.endpoint().parameters);
-                if (!call.endpoint().isRead()) {
-                    String key = Objects.requireNonNullElse(request.headers().get("idempotency-key"), "");
-                    return write(call, form, key, reference, fault, latencyUs);
-                }
-                fake.stored.reads++;
+                rest = admit(call, form, request, fault, latencyUs);
             }
-            return new Work.Answer(reference, () -> read(call, form, fault));
+            return rest.get();
         } catch (ApiError error) {
             return new Work.Answer("", () -> response(Answer.of(error)));
         }
     }
 
+    /** Returns what is left to do without the lock. */
+    private Supplier<Work> admit(Call call, Form form, Request request, Fault fault, long latencyUs) {
+        String reference = referenceOf(call, form);
+        String limit = fake.limitMetBy(call.endpoint(), backend.nowUs());
+        if (!limit.isEmpty()) {
+            backend.noteFault(reference);
+            return () -> new Work.Answer(reference, () -> overLimit(limit));
+        }
+        if (fake.stored.terms.forbidden().contains(call.endpoint().route)) {
+            throw new ApiError(403, "invalid_request_error", "", "The key lacks the permission for this call.");
+        }
+        form.allowOnly(call.endpoint().parameters);
+        if (!call.endpoint().isRead()) {
+            String key = Objects.requireNonNullElse(request.headers().get("idempotency-key"), "");
+            return write(call, form, key, reference, fault, latencyUs);
+        }
+        fake.stored.reads++;
+        return () -> new Work.Answer(reference, () -> read(call, form, fault));
+    }
+
     private Response read(Call call, Form form, Fault fault) {
+        Answer answer;
         synchronized (fake) {
             if (!call.id().isEmpty() && backend.chance(fake.stored.terms.lockTimeouts())) {
                 return locked();
             }
-            return response(
-                    fault.answers500() ? Answer.of(ApiError.internal()) : run(call, form, 0, new ArrayList<>()));
+            answer = fault.answers500() ? Answer.of(ApiError.internal()) : run(call, form, 0, new ArrayList<>());
         }
+        return response(answer);
     }
 
-    private Work write(Call call, Form form, String key, String reference, Fault fault, long latencyUs) {
+    private Supplier<Work> write(Call call, Form form, String key, String reference, Fault fault, long latencyUs) {
         int asked = (call.path() + form.fields()).hashCode();
-        Stored.Key known = fake.stored.keys.get(key);
         if (key.length() > KEY_CHARS_MAX) {
             throw ApiError.invalid("", "An idempotency key has up to 255 characters.");
         } else if (fake.runningKeys.contains(key)) {
             throw new ApiError(
                     409, "idempotency_error", "idempotency_key_in_use", "A request with this key is running.");
-        } else if (known != null && backend.nowUs() - known.usedUs() < backend.keyTtlUs()) {
+        }
+        // A key is stored before it stops running, so this read must come second.
+        Stored.Key known = fake.stored.keys.get(key);
+        if (known != null && backend.nowUs() - known.usedUs() < backend.keyTtlUs()) {
             if (known.request() != asked) {
                 throw new ApiError(400, "idempotency_error", "", "The key was first used with other parameters.");
             }
-            String body = Packing.unpack(known.body(), fake.stored.samples.getOrDefault(call.endpoint(), ""));
-            return new Work.Answer(reference, () -> stored(new Answer(known.status(), body, true), "true"));
+            String sample = fake.stored.samples.getOrDefault(call.endpoint(), "");
+            return () -> new Work.Answer(
+                    reference, () -> stored(known.status(), Packing.unpack(known.body(), sample), "true"));
         }
         String object = call.endpoint() == Endpoint.CREATE_REFUND
                 ? form.text("charge").replaceFirst("^ch_", "pi_") + form.text("payment_intent")
@@ -164,24 +180,29 @@ record StripeDialect(FakeStripe fake, Backend backend) implements Dialect {
         if (!object.isEmpty()
                 && (backend.chance(fake.stored.terms.lockTimeouts()) || !fake.lockedIntents.add(object))) {
             backend.noteFault(reference);
-            return new Work.Answer(reference, this::locked);
+            return () -> new Work.Answer(reference, this::locked);
         }
         List<Integer> made = new ArrayList<>();
         Answer answer = runWith(fault, call, form, reference, latencyUs, made);
-        if (!key.isEmpty() && answer.hasBegun) {
-            String sample = fake.stored.samples.computeIfAbsent(call.endpoint(), _ -> answer.body);
-            fake.runningKeys.add(key);
-            fake.stored.keys.put(
-                    key, new Stored.Key(asked, backend.nowUs(), answer.status, Packing.pack(answer.body, sample)));
-        }
-        return new Work.Answer(reference, () -> {
-            synchronized (fake) {
-                fake.runningKeys.remove(key);
-                fake.lockedIntents.remove(object);
+        boolean isKept = !key.isEmpty() && answer.hasBegun && fake.runningKeys.add(key);
+        String sample = isKept ? fake.stored.samples.computeIfAbsent(call.endpoint(), _ -> answer.body.toString()) : "";
+        Map<String, Stored.Key> keys = fake.stored.keys;
+        return () -> {
+            int status = answer.status;
+            boolean hasBegun = answer.hasBegun;
+            String body = answer.body.toString();
+            if (isKept) {
+                keys.put(key, new Stored.Key(asked, backend.nowUs(), status, Packing.pack(body, sample)));
             }
-            end(made);
-            return answer.hasBegun ? stored(answer, "") : response(answer);
-        });
+            return new Work.Answer(reference, () -> {
+                if (isKept) {
+                    fake.runningKeys.remove(key);
+                }
+                fake.lockedIntents.remove(object);
+                end(made);
+                return hasBegun ? stored(status, body, "") : response(status, body);
+            });
+        };
     }
 
     /** Stripe may complete a request that stored a 500 at any later time. It then obeys the object's state as it is by that time. */
@@ -275,15 +296,19 @@ record StripeDialect(FakeStripe fake, Backend backend) implements Dialect {
         };
     }
 
-    private Response stored(Answer answer, String replayed) {
+    private Response stored(int status, String body, String replayed) {
         return replayed.isEmpty()
-                ? response(answer, "stripe-should-retry", "false")
-                : response(answer, "stripe-should-retry", "false", "idempotent-replayed", replayed);
+                ? response(status, body, "stripe-should-retry", "false")
+                : response(status, body, "stripe-should-retry", "false", "idempotent-replayed", replayed);
     }
 
     private Response response(Answer answer, String... fields) {
+        return response(answer.status, answer.body.toString(), fields);
+    }
+
+    private Response response(int status, String body, String... fields) {
         List<String> all = new ArrayList<>(List.of(fields));
         Collections.addAll(all, "content-type", "application/json", "stripe-version", FakeStripe.VERSION);
-        return new Response(answer.status, Headers.of(all.toArray(String[]::new)), answer.body.getBytes(UTF_8));
+        return new Response(status, Headers.of(all.toArray(String[]::new)), body.getBytes(UTF_8));
     }
 }
