@@ -1,10 +1,10 @@
 package pay.tessaly.api.console;
 
-import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.api.Problem;
 import java.util.Comparator;
 import java.util.List;
 import pay.tessaly.api.Exchange;
+import pay.tessaly.api.Problem;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;

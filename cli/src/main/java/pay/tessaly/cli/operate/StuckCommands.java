@@ -48,7 +48,8 @@ public final class StuckCommands extends RemoteCommand {
                     int forS,
             @Option(names = "--needs-operator", description = "Only those that you must settle.") boolean needsOperator)
             throws InterruptedException {
-        Map<String, Object> query = fields("for_s", forS, "limit", MOST_LISTED, "cause", needsOperator ? "needs_operator" : null);
+        Map<String, Object> query =
+                fields("for_s", forS, "limit", MOST_LISTED, "cause", needsOperator ? "needs_operator" : null);
         JsonNode checkouts = remote().get("/v1/stuck-checkouts", query);
         JsonNode transfers = remote().get("/v1/stuck-transfers", query);
         ArrayNode all = JsonNodeFactory.instance.arrayNode();

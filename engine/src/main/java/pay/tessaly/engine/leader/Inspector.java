@@ -1,7 +1,5 @@
 package pay.tessaly.engine.leader;
 
-import pay.tessaly.money.saga.GatewayCall;
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toCollection;
 
@@ -12,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import pay.tessaly.base.FeatureLevel;
@@ -26,6 +25,7 @@ import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.RefundPreview;
 import pay.tessaly.money.reconcile.LateFact;
+import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationName;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Reply;
@@ -150,8 +150,8 @@ public final class Inspector {
         } else {
             dispatcher.forEachCall(note);
             Stream.concat(orchestrator.unpackedCheckouts(), heldByRestore())
-                .filter(each -> !each.isIdle() && each.changedAtMs() <= latestMs)
-                .forEach(each -> sinceMs.merge(each.key(), each.changedAtMs(), Math::min));
+                    .filter(each -> !each.isIdle() && each.changedAtMs() <= latestMs)
+                    .forEach(each -> sinceMs.merge(each.key(), each.changedAtMs(), Math::min));
         }
         PriorityQueue<WaitRank> longest = sinceMs.entrySet().stream()
                 .map(each -> new WaitRank(each.getValue(), each.getKey()))

@@ -1,7 +1,5 @@
 package pay.tessaly.gatewaysimulator.stripe;
 
-import java.util.concurrent.ConcurrentMap;
-import java.util.concurrent.ConcurrentHashMap;
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import java.util.ArrayList;
@@ -13,6 +11,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentMap;
 
 /** All that the fake remembers beside the book. Amounts are in Stripe's units, and a handle of 0 stands for no operation. */
 @JsonAutoDetect(fieldVisibility = Visibility.ANY)

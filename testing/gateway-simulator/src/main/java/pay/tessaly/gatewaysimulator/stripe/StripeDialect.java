@@ -1,11 +1,11 @@
 package pay.tessaly.gatewaysimulator.stripe;
 
-import java.util.Map;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.Supplier;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;

@@ -9,8 +9,8 @@ import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 import pay.tessaly.simulation.world.Shape;
-import pay.tessaly.simulation.world.World;
 import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.World;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
@@ -21,7 +21,8 @@ class BusyLogTest {
     /** Restarted shards and calls in doubt wait for the log, so its lag is theirs. These are the weathers of faults.json and brownout.json. */
     @ParameterizedTest
     @CsvSource({"150, 1000, 0.03, 0.03, 0.04, 16000", "800, 4000, 0.12, 0.06, 0, 75000"})
-    void theLogKeepsUpWhileRequestsAreLost(int p50, int p99, double dropped, double late, double errors, long mostLagMs) {
+    void theLogKeepsUpWhileRequestsAreLost(
+            int p50, int p99, double dropped, double late, double errors, long mostLagMs) {
         var time = new Timeline(1, null);
         var world = new World(
                 time, Shape.small(time).withNodes(3, 0).withReplicas(3, 3).withShards(1, 1));
@@ -38,7 +39,8 @@ class BusyLogTest {
             }
             time.passMs(1000);
             JsonNode status = world.client().get("/v1/reconciliation?refresh=true");
-            worstLagMs = second < 30 ? 0 : Math.max(worstLagMs, status.path("lag_ms").asLong(0));
+            worstLagMs =
+                    second < 30 ? 0 : Math.max(worstLagMs, status.path("lag_ms").asLong(0));
         }
         assertThat(worstLagMs).isBetween(1000L, mostLagMs);
     }

@@ -1,10 +1,10 @@
 package pay.tessaly.simulation.stripe;
 
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.net.URI;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -292,9 +292,13 @@ class QuietStripeTest {
         assertThat(stuck(world, "transfers", "")).containsExactly("r", "p", "slow");
         assertThat(stuck(world, "transfers", "?cause=needs_operator")).containsExactly("r", "p");
         String first = "?cause=needs_operator&limit=1";
-        String next = world.client().get("/v1/stuck-transfers" + first).path("next").asString();
+        String next =
+                world.client().get("/v1/stuck-transfers" + first).path("next").asString();
         assertThat(stuck(world, "transfers", first + "&after=" + next)).containsExactly("p");
-        assertThat(world.client().await("GET", "/v1/stuck-checkouts?cause=ledger", "").status()).isEqualTo(422);
+        assertThat(world.client()
+                        .await("GET", "/v1/stuck-checkouts?cause=ledger", "")
+                        .status())
+                .isEqualTo(422);
     }
 
     private static Stream<String> stuck(World world, String kind, String query) {
@@ -309,7 +313,8 @@ class QuietStripeTest {
         String options = "'tok_decline', 'three_d_secure': {'return_url': 'https://shop/'}, 'retry_until': '%s'"
                 .formatted(Instant.ofEpochMilli(Timeline.EPOCH_MS + DAY_MS));
         put(world, "/v1/checkouts/two?wait=9", ORDER.formatted("USD").replace("'pm_card_visa'", options));
-        assertThat(put(world, "/v1/checkouts/two/attempts/2?wait=9", "{'payment_method': 'tok_3ds'}").text("status"))
+        assertThat(put(world, "/v1/checkouts/two/attempts/2?wait=9", "{'payment_method': 'tok_3ds'}")
+                        .text("status"))
                 .isEqualTo("requires_action");
         world.gateway().setWeather(Weather.parse("{\"drop_request\": 1}"));
         world.client().await("POST", "/v1/checkouts/two/cancel", "");
