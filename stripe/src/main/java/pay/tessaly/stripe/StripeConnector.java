@@ -1,17 +1,16 @@
 package pay.tessaly.stripe;
 
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.base.Fanout;
 import pay.tessaly.engine.connector.Connector;
 import pay.tessaly.engine.connector.Errand;
 import pay.tessaly.engine.connector.Errand.Failure;
@@ -149,26 +148,31 @@ public final class StripeConnector implements Connector {
         } else {
             intents.ofCheckout(
                     reference,
-                    all -> inTurn(all.iterator(), answer, (intent, next) -> {
-                        Consumer<List<Operation>> add = shown -> {
-                            found.addAll(shown);
-                            next.run();
-                        };
-                        switch (ref.kind()) {
-                            case AUTHORIZATION -> intents.showHold(intent, hold -> add.accept(List.of(hold)));
-                            case CAPTURE -> add.accept(intent.isCaptured() ? List.of(intent.capture()) : List.of());
-                            // Among several intents, nothing tells which void canceled which. The node then repeats its
-                            // own, which is harmless.
-                            case VOID ->
-                                add.accept(
-                                        all.size() == 1
-                                                        && intent.isReleased()
-                                                        && ref.part().isEmpty()
-                                                ? List.of(intent.voided(reference, Map.of()))
-                                                : List.of());
-                            default -> refundsOf(api, intent, add);
-                        }
-                    }));
+                    all -> Fanout.inTurn(
+                            all.iterator(),
+                            (intent, next) -> {
+                                Consumer<List<Operation>> add = shown -> {
+                                    found.addAll(shown);
+                                    next.run();
+                                };
+                                switch (ref.kind()) {
+                                    case AUTHORIZATION -> intents.showHold(intent, hold -> add.accept(List.of(hold)));
+                                    case CAPTURE ->
+                                        add.accept(intent.isCaptured() ? List.of(intent.capture()) : List.of());
+                                    // Among several intents, nothing tells which void canceled which. The node then
+                                    // repeats its
+                                    // own, which is harmless.
+                                    case VOID ->
+                                        add.accept(
+                                                all.size() == 1
+                                                                && intent.isReleased()
+                                                                && ref.part().isEmpty()
+                                                        ? List.of(intent.voided(reference, Map.of()))
+                                                        : List.of());
+                                    default -> refundsOf(api, intent, add);
+                                }
+                            },
+                            answer));
         }
     }
 
@@ -181,14 +185,6 @@ public final class StripeConnector implements Connector {
                             then.accept(refunds.stream().map(Outflows::refundIn).toList()));
         } else {
             then.accept(List.of());
-        }
-    }
-
-    private static <T> void inTurn(Iterator<T> items, Runnable afterAll, BiConsumer<T, Runnable> step) {
-        if (items.hasNext()) {
-            step.accept(items.next(), () -> inTurn(items, afterAll, step));
-        } else {
-            afterAll.run();
         }
     }
 

@@ -31,7 +31,10 @@ final class CopyBackoff {
         waitUntilMs = reactor.loop().nowMs() + WAIT_MS;
     }
 
-    /** It is asked again and again while the replica is behind. No poll waits for another, which a dead peer may have. */
+    /**
+     * It is asked again and again while the replica is behind. A poll doesn't wait for the last one, which may have
+     * gone to a peer that has died.
+     */
     boolean allowsCopyFrom(String address) {
         long nowMs = reactor.loop().nowMs();
         if (nowMs >= waitUntilMs || !reactor.view().health().isImpaired()) {

@@ -16,9 +16,10 @@ import pay.tessaly.cluster.store.ShardLog;
 import pay.tessaly.cluster.store.ShardStore;
 
 /**
- * Decides when a copy that the placement no longer lists may be deleted. A placement can be another history's, so its
- * word is not enough. Each of the assignments must confirm that it is current, that it has committed all that this copy
- * has and nothing else in its place, and that its own placement doesn't list this node either.
+ * Decides when a copy that the placement no longer lists may be deleted. That placement may come from a copy of the
+ * cluster that ran on its own, and then this may be the last copy of some commits. So each of the shard's replicas must
+ * confirm that it is current, that it has committed all that this copy has and nothing else in its place, and that its
+ * own placement doesn't list this node either.
  */
 final class Disposal {
     private static final long RETRY_MS = 500;

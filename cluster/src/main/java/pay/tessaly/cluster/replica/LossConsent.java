@@ -30,7 +30,10 @@ public final class LossConsent {
     /** Shards that one fault halts are found within this time, and share a name. */
     static final long SAME_FAULT_MS = 3000;
 
-    /** How long the finding stands that new work is paused. A shard that needs it later has it looked at again. */
+    /**
+     * How long new work is taken to be paused after that was last checked. An operator may resume it, so a shard that
+     * needs the pause later has it checked again.
+     */
     private static final long PAUSE_STANDS_MS = 2000;
 
     /** @param left the end of the furthest log among the shard's replicas */
@@ -130,7 +133,7 @@ public final class LossConsent {
         isPausing.set(false);
     }
 
-    /** The lesser consent, which a running node can be given. */
+    /** An operator's order to go on without a silent node. Unlike the consent to a loss, it needs no restart. */
     public ForcedStart forcedStart() {
         return forcedStart;
     }

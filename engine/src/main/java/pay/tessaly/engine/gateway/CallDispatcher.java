@@ -128,7 +128,7 @@ public final class CallDispatcher {
         }
     }
 
-    /** An attempt opens before the last one is settled. */
+    /** The last attempt can still be found, since the next one opens before that is settled. */
     private boolean followsOutwaitedKey(OperationRef ref) {
         if (ref.kind() != OperationRef.Kind.AUTHORIZATION || ref.attempt() == 1) {
             return false;
@@ -228,7 +228,7 @@ public final class CallDispatcher {
         return inFlightCall;
     }
 
-    /** Nearly every call is sent before the next one opens. */
+    /** Saves decoding the newest call, since nearly every call is sent before the next one opens. */
     @SuppressWarnings("ReferenceEquality")
     GatewayCall unpack(InFlightCall call) {
         return call == newest && newestUnpacked != null ? newestUnpacked : call.call();
@@ -377,7 +377,10 @@ public final class CallDispatcher {
         return false;
     }
 
-    /** A decision is true for ever, so one that comes after the term as leader is passed on. A dead key's proof isn't. */
+    /**
+     * Commits an outcome. A gateway's decision stays true, so one that comes after this replica has stopped leading is
+     * passed on to the next leader. A proof that a key is dead isn't, since that leader may have sent the key again.
+     */
     void report(InFlightCall inFlightCall, Outcome outcome) {
         if (inFlightCall.kind == OperationRef.Kind.AUTHORIZATION && inFlightCall.proposed == null) {
             inFlightCall.proposed = outcome;

@@ -34,11 +34,11 @@ import pay.tessaly.money.saga.Outcome;
  *
  * <p>For both, an empty search counts only as far as its {@link AbsenceProof} vouches for it.
  *
- * <p>That proof rests on the gateway's time bounds, so it serves only where a mistake has a net. A second hold is voided, a second
+ * <p>That proof rests on the gateway's time bounds, so it serves only where a wrong proof can't move money twice. A second hold is voided, a second
  * void does nothing, a second reversal of a whole capture is declined, and a capture's look-up doesn't lag. A capture that only the
  * search can show outwaits a search that is far behind.
  *
- * <p><b>A refund, a payout or a partial reversal</b> has no net, and one broken bound would pay it twice. Once a copy may have run,
+ * <p><b>A refund, a payout or a partial reversal</b> has no such safeguard, and one broken bound would pay it twice. Once a copy may have run,
  * no empty search gives it a new key or fails it, and its key is sent only while the gateway must still remember it. After that,
  * or after a stored error, it waits until the gateway shows its operation or an operator settles it.
  *
@@ -329,7 +329,7 @@ final class CallSafety {
 
     /**
      * While the key is kept, a copy that is held up will meet the same error, so none is outwaited. But an error names
-     * no call, and may be another's. So that short cut needs it twice, which a stored one gives.
+     * no call, and may be another's. So that short cut is taken only once the error has come twice, as a stored one does.
      */
     private OptionalLong onStoredError(long nowMs) {
         int errors = use.metStoredError();

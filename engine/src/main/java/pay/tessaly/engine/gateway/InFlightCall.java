@@ -16,8 +16,8 @@ import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 
 /**
- * Drives one gateway call to its outcome: it makes the requests and paces them. A call's first copy needs no thought,
- * and if that shows no operation, a {@link CallInDoubt} chooses what follows.
+ * Drives one gateway call to its outcome: it makes the requests and paces them. A call's first copy is always safe to
+ * send, and if that shows no operation, a {@link CallInDoubt} chooses what follows.
  */
 final class InFlightCall extends PackedCall {
     private final CallDispatcher dispatcher;
@@ -41,7 +41,10 @@ final class InFlightCall extends PackedCall {
     @Nullable
     Text success;
 
-    /** Someone may have kept this object, so it never becomes one of the {@link RestingCalls}. */
+    /**
+     * Another part may hold a reference to this object. So it never becomes one of the {@link RestingCalls}, which
+     * would wake it as a new object.
+     */
     boolean staysAwake;
 
     /** An authorization whose last key was {@linkplain #wasOutwaited outwaited}, which leaves it no time for a long timeout. */
@@ -131,12 +134,15 @@ final class InFlightCall extends PackedCall {
         over = true;
     }
 
-    /** A shopper waits for these two kinds. The others are few, and a copy of theirs would restart a proof that is being passed on. */
+    /**
+     * A shopper waits for these two kinds. The others are few, and a copy of theirs would restart a proof that is being
+     * passed on.
+     */
     boolean isOfSale() {
         return kind == OperationRef.Kind.AUTHORIZATION || kind == OperationRef.Kind.CAPTURE;
     }
 
-    /** Without one, the latest request was the key's first use, if there has been any. */
+    /** It is made on first need. Until then the key has been used at most once, by the latest request. */
     private CallInDoubt doubt() {
         if (doubt == null) {
             doubt = CallInDoubt.firstSentAt(
@@ -343,7 +349,8 @@ final class InFlightCall extends PackedCall {
                     doubt == null && pending == null ? askedMs : ShardFeed.NEVER,
                     dispatcher.loop().nowMs());
         }
-        // The gateway declines a copy for its hold's void, which says nothing of the leg.
+        // A capture that is sent after its hold's void is declined because of that void. So it is recorded as never
+        // made, and not as a decline of the leg.
         boolean wasBarred = !decided.succeeded() && answered == Activity.SENDING && call().isBarred();
         Outcome outcome = wasBarred ? new Outcome(ref(), Outcome.Result.DECLINED, "") : decided.toOutcome(ref());
         decide(outcome);
