@@ -29,6 +29,9 @@ Each is defined in the class that owns its meaning. One list of all would have h
 The map of texts remains the stored form, and changes still travel as such a map. The directory compares settings by
 their prefix and their text, and must carry those of a later release without understanding them.
 
+Some values used to be compared as text, and are now parsed. The sources of 0.2.2 to 0.6.0 write each of those in
+today's form. An empty text, which a restore by 0.5 left behind, counts as no setting.
+
 A pause is now a record of who made it. The stage of a recovery is still derived from the pauses, because a stage of its
 own would be a new stored setting, which a restore of an older backup would have to derive anyway.
 
@@ -47,7 +50,7 @@ if the keys share a bucket. So it depended on the identity hashes of one JVM. `d
 
 | Pair | Outcome |
 | --- | --- |
-| Three counters of parallel steps, and three walks in turn over objects or peers | `Fanout`, in `base` |
+| Three counters of parallel steps, and four walks in turn over objects, peers or intents | `Fanout`, in `base` |
 | `HistoryRepair`'s choice of a peer, and `Peers` | Merged, with the same random draws |
 | `BlockingStore.Call` and `StoreCalls` | Kept apart. One gives up after some tries and runs on any thread. The other never gives up, runs on one loop, and counts only under a lease |
 | `CallRows`, `RestingStreams` and `PackedMap` | Kept apart. They are rows grouped by key, a ring of fixed rows with references, and an ordered map that is part of the stored state |

@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -146,33 +147,29 @@ public final class StripeConnector implements Connector {
                 answer.run();
             });
         } else {
-            intents.ofCheckout(
-                    reference,
-                    all -> Fanout.inTurn(
-                            all.iterator(),
-                            (intent, next) -> {
-                                Consumer<List<Operation>> add = shown -> {
-                                    found.addAll(shown);
-                                    next.run();
-                                };
-                                switch (ref.kind()) {
-                                    case AUTHORIZATION -> intents.showHold(intent, hold -> add.accept(List.of(hold)));
-                                    case CAPTURE ->
-                                        add.accept(intent.isCaptured() ? List.of(intent.capture()) : List.of());
-                                    // Among several intents, nothing tells which void canceled which. The node then
-                                    // repeats its
-                                    // own, which is harmless.
-                                    case VOID ->
-                                        add.accept(
-                                                all.size() == 1
-                                                                && intent.isReleased()
-                                                                && ref.part().isEmpty()
-                                                        ? List.of(intent.voided(reference, Map.of()))
-                                                        : List.of());
-                                    default -> refundsOf(api, intent, add);
-                                }
-                            },
-                            answer));
+            intents.ofCheckout(reference, all -> {
+                BiConsumer<Intent, Runnable> show = (intent, next) -> {
+                    Consumer<List<Operation>> add = shown -> {
+                        found.addAll(shown);
+                        next.run();
+                    };
+                    switch (ref.kind()) {
+                        case AUTHORIZATION -> intents.showHold(intent, hold -> add.accept(List.of(hold)));
+                        case CAPTURE -> add.accept(intent.isCaptured() ? List.of(intent.capture()) : List.of());
+                        // Among several intents, nothing tells which void canceled which. The node then repeats its
+                        // own, which is harmless.
+                        case VOID ->
+                            add.accept(
+                                    all.size() == 1
+                                                    && intent.isReleased()
+                                                    && ref.part().isEmpty()
+                                            ? List.of(intent.voided(reference, Map.of()))
+                                            : List.of());
+                        default -> refundsOf(api, intent, add);
+                    }
+                };
+                Fanout.inTurn(all.iterator(), show, answer);
+            });
         }
     }
 

@@ -29,7 +29,6 @@ import pay.tessaly.money.saga.GatewaySet;
  */
 public final class CallbackSecrets {
     private static final Logger LOG = LoggerFactory.getLogger(CallbackSecrets.class);
-
     private static final long USUAL_OVERLAP_S = 24 * 3600;
     private static final long MAX_OVERLAP_S = 30 * USUAL_OVERLAP_S;
 
