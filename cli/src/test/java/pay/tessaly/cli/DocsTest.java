@@ -20,6 +20,18 @@ class DocsTest {
     private static final Path ROOT = Path.of("..");
     private static final Pattern LINK = Pattern.compile("]\\((?!https?:)([^)#]*)(?:#([^)]+))?\\)");
     private static final Pattern PAGE = Pattern.compile("\\b(docs/[\\w/-]+\\.md)(?:#([\\w-]+))?");
+    private static final Pattern WORD = Pattern.compile("\\S+");
+    private static final int MAX_WORDS = 33_000;
+
+    @Test
+    void theManualStaysUnderItsWordLimit() throws IOException {
+        long words = 0;
+        for (Path page : files("docs", ".md")) {
+            words += WORD.matcher(Files.readString(page)).results().count();
+        }
+
+        assertThat(words).as("the words of docs/, as `wc -w` counts them").isLessThan(MAX_WORDS);
+    }
 
     @Test
     void theIndexListsEveryPage() throws IOException {
