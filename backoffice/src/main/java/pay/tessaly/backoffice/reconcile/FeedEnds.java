@@ -52,6 +52,10 @@ final class FeedEnds {
     void probeAfter(long lastSeq, long newRows) {
         if (!isProbing) {
             isProbing = true;
+            // The feed has slowed. After a restart's burst, each stride would stay ahead of it while payments wait.
+            if (!probed.isEmpty() && probed.getLast().lastSeq > lastSeq) {
+                lastStride = 0;
+            }
             // A probe counts only once the feed has got that far, and a new reader's first page is no measure of its
             // growth.
             long mostStride = probedAfterSeq == 0 ? 0 : Math.max(0, 2 * (lastSeq - probedAfterSeq));

@@ -28,6 +28,24 @@ class FeedEndsTest {
             },
             loop);
 
+    /** After a restart, a connector's log catches up in one burst, and only held-up requests add rows then. */
+    @Test
+    void aFeedThatSlowsAfterABurstShowsItsEndInTheNextRound() {
+        ends.probeAfter(rows, rows);
+        long read = rows += 100;
+        rows += 17_000;
+        ends.probeAfter(read, 100);
+        long burstMs = loop.nowMs();
+        for (long newRows : new long[] {17_000, 28}) {
+            loop.nowMs += 1000;
+            read = rows;
+            ends.probeAfter(read, newRows);
+            rows += 28;
+        }
+
+        assertThat(ends.probedMs(read)).isGreaterThan(burstMs);
+    }
+
     @Test
     void aLongFirstPageDelaysTheEndOfATricklingFeedOnlyBriefly() {
         long read = 0;
