@@ -10,7 +10,10 @@ import pay.tessaly.cluster.statemachine.Leader;
  */
 final class LogReader {
     /** How many windows are read at once. One that is done takes no lane, or a single slow window would stop them all. */
-    private static final int LANES = 32;
+    private static final int FIRST_READERS_LANES = 32;
+
+    /** These keep up with 2,000 sales a second. With more, the sweeps would catch up after a restart at the cost of the payments that waited. */
+    private static final int SWEEPS_LANES = 12;
 
     /** No further window is started while this many transactions wait in memory for an earlier one. */
     private static final int MAX_WAITING_TRANSACTIONS = 100_000;
@@ -61,24 +64,28 @@ final class LogReader {
     void readUntil(long toS) {
         if (toS > askedUntilS
                 && windows.size() < MAX_WINDOWS
-                && windows.stream().filter(window -> !window.isDone).count() < LANES) {
+                && windows.stream().filter(window -> !window.isDone).count() < lanes()) {
             windows.add(new Window(askedUntilS, toS));
             askedUntilS = toS;
             goOn();
         }
     }
 
+    private int lanes() {
+        return index == 0 ? FIRST_READERS_LANES : SWEEPS_LANES;
+    }
+
     private void goOn() {
         while (!windows.isEmpty() && windows.getFirst().isDone) {
             append(windows.removeFirst());
         }
-        int lanes = 0;
+        int taken = 0;
         int waiting = 0;
         for (Window window : List.copyOf(windows)) {
-            if (lanes == LANES || waiting >= MAX_WAITING_TRANSACTIONS) {
+            if (taken == lanes() || waiting >= MAX_WAITING_TRANSACTIONS) {
                 return;
             }
-            lanes += window.isDone ? 0 : 1;
+            taken += window.isDone ? 0 : 1;
             waiting += window.newestFirst.size();
             if (!window.isStarted) {
                 window.isStarted = true;
