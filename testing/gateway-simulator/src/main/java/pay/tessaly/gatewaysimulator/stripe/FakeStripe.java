@@ -68,7 +68,15 @@ public final class FakeStripe implements Provider {
     }
 
     @Override
-    public synchronized Request event(Backend backend, String eventId, int operation) {
+    public Request event(Backend backend, String eventId, int operation) {
+        long nowS = backend.nowUs() / 1_000_000;
+        String body = eventOf(backend, eventId, operation, nowS).toString();
+        String signature = "t=" + nowS + ",v1=" + sign(nowS + "." + body);
+        Headers headers = Headers.of("content-type", "application/json", "stripe-signature", signature);
+        return new Request("POST", "/v1/gateway/events", headers, body.getBytes(UTF_8));
+    }
+
+    private synchronized ObjectNode eventOf(Backend backend, String eventId, int operation, long nowS) {
         var account = new Account(stored, backend, _ -> {});
         new Balance(account).catchUp();
         var views = new Views(account);
@@ -92,17 +100,13 @@ public final class FakeStripe implements Provider {
             case CHARGEBACK, CHARGEBACK_REVERSAL -> views.dispute(account.ofCharge(id, 404));
             case FEE, FEE_REVERSAL, BANK_TRANSFER, RESERVE_HOLD -> views.balance();
         };
-        long nowS = backend.nowUs() / 1_000_000;
         ObjectNode event = Views.object("event", "evt_" + eventId)
                 .put("api_version", VERSION)
                 .put("created", nowS)
                 .put("livemode", false)
                 .put("type", type);
         event.putObject("data").set("object", shown);
-        String body = event.toString();
-        String signature = "t=" + nowS + ",v1=" + sign(nowS + "." + body);
-        Headers headers = Headers.of("content-type", "application/json", "stripe-signature", signature);
-        return new Request("POST", "/v1/gateway/events", headers, body.getBytes(UTF_8));
+        return event;
     }
 
     @Override

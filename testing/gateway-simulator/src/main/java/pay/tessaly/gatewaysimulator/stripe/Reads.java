@@ -93,15 +93,17 @@ record Reads(Account account, String url, Form form) {
 
     ObjectNode transactions() {
         long nowUs = account.backend().nowUs();
+        String type = form.text("type");
+        String source = form.text("source");
         Stream<Transaction> found = new Balance(account)
                 .between(fromUs(), toUs()).reversed().stream()
                         .filter(row ->
-                                row.listedUs() <= nowUs && has("type", row.type()) && has("source", row.source()));
+                                row.listedUs() <= nowUs && allows(type, row.type()) && allows(source, row.source()));
         return page(found, Transaction::id, views()::transaction);
     }
 
-    private boolean has(String name, String value) {
-        return form.text(name).isEmpty() || form.text(name).equals(value);
+    private static boolean allows(String filter, String value) {
+        return filter.isEmpty() || filter.equals(value);
     }
 
     private List<String> inGroup(String prefix, Supplier<List<String>> all) {
