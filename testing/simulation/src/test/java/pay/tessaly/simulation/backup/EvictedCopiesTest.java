@@ -18,6 +18,7 @@ import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryStore;
+import pay.tessaly.simulation.world.NodeLogs;
 
 /** Evicted history is stored twice. */
 class EvictedCopiesTest extends ArchivedShop {
@@ -162,6 +163,28 @@ class EvictedCopiesTest extends ArchivedShop {
         world.storeAt(MemoryStore.OTHER_URL).cutOff(_ -> true);
 
         assertRestoresAll();
+    }
+
+    @Test
+    void aTakeOverMakesNewSecondCopiesAndWarnsOnlyOfARealLoss() {
+        String warning = "log: {} is missing from its store or damaged, so it is written";
+        evict(NEAR_STORE);
+        restartAll();
+        sell(1);
+        List<String> inherited = objectsIn("/spare/1/");
+
+        NodeLogs.during(time, () -> {
+            assertRestoresAll();
+            time.passMs(SCRUBBED_MS);
+        });
+
+        assertThat(objectsIn("/spare/1/")).hasSizeGreaterThan(inherited.size());
+        assertThat(time.counts()).doesNotContainKey(warning);
+
+        objectsIn("/spare/1/").forEach(store.objects()::remove);
+        NodeLogs.during(time, () -> time.passMs(SCRUBBED_MS));
+
+        assertThat(time.counts()).containsKey(warning);
     }
 
     @Test
