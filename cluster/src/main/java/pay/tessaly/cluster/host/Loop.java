@@ -29,7 +29,7 @@ public interface Loop extends Executor {
         return wallMs() - thenWallMs;
     }
 
-    /** The CPU time that the loop's thread has used. It is dear to read, and is for health checks. */
+    /** The CPU time that the loop's thread has used. It is dear to read, so read it at most once a tick. */
     long cpuUs();
 
     void schedule(long delayMs, Runnable task);

@@ -15,6 +15,9 @@ import pay.tessaly.cluster.placement.Shard;
 final class Replays {
     private record Waiting(Shard shard, BooleanSupplier slice) {}
 
+    /** Elections and the feed's reader wait for so many slices in a row at most. */
+    private static final long MOST_SLICES_A_TURN = 10;
+
     private final Loop loop;
     private final PriorityQueue<Waiting> unfinished = new PriorityQueue<>(
             Comparator.<Waiting>comparingInt(each -> each.shard.index()).thenComparingInt(each -> -each.shard.id()));
@@ -33,12 +36,19 @@ final class Replays {
         }
     }
 
-    /** The loop reads its sockets in between. */
+    /**
+     * The loop reads its sockets in between. Shards that serve already have a backlog that would fill it, while the others' clients
+     * are refused. So the next turn has a slice for each 2 ms that went to such work, which gives the replay most of the loop.
+     */
     private void goOnSoon() {
+        long pausedMs = loop.nowMs();
         loop.schedule(1, () -> {
-            Waiting first = unfinished.element();
-            if (!first.slice.getAsBoolean()) {
-                unfinished.remove(first);
+            long slices = Math.clamp((loop.nowMs() - pausedMs) / 2, 1, MOST_SLICES_A_TURN);
+            for (; slices > 0 && !unfinished.isEmpty(); slices--) {
+                Waiting first = unfinished.element();
+                if (!first.slice.getAsBoolean()) {
+                    unfinished.remove(first);
+                }
             }
             if (!unfinished.isEmpty()) {
                 goOnSoon();

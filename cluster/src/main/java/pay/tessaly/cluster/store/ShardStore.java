@@ -38,6 +38,12 @@ public final class ShardStore {
      */
     private static final long MS_PER_SEGMENT_ALLOWED = 1430;
 
+    /**
+     * A node replays with cold code, on cores that it shares with the compilers and with clients that repeat their requests. So a loop
+     * that is idle half of the time takes its checkpoints every 4 to 8 s. A busier one needs that time for payments.
+     */
+    private static final long MS_PER_SEGMENT_WITH_SLACK = 570;
+
     private static final double LEAST_SHARE_OF_SEGMENTS = 0.25;
     private static final int LOG_BYTES_PER_IMAGE_BYTE = 16;
 
@@ -77,6 +83,7 @@ public final class ShardStore {
     private @Nullable History history;
     private long walPosition;
     private long savedMs;
+    private long savedCpuUs;
     private long checkpointedEnd;
     private long keysAtCheckpoint;
     private double segmentsAllowed;
@@ -351,12 +358,18 @@ public final class ShardStore {
         double keySegments =
                 (double) (storage.keys().get() - keysAtCheckpoint) * LOG_BYTES_PER_KEY / wal.segmentBytes();
         double segments = wal.segmentsSince(walPosition);
-        boolean isOld = loop.nowMs() - savedMs >= segmentsAllowed * MS_PER_SEGMENT_ALLOWED
-                && segments
-                        >= Math.max(
-                                segmentsAllowed * LEAST_SHARE_OF_SEGMENTS,
-                                (double) LOG_BYTES_PER_IMAGE_BYTE * imageBytes / wal.segmentBytes());
-        return !saving && (isOld || Math.max(segments, keySegments) >= segmentsAllowed);
+        boolean isWorthOne = segments
+                >= Math.max(
+                        segmentsAllowed * LEAST_SHARE_OF_SEGMENTS,
+                        (double) LOG_BYTES_PER_IMAGE_BYTE * imageBytes / wal.segmentBytes());
+        return !saving && (Math.max(segments, keySegments) >= segmentsAllowed || (isWorthOne && isCheckpointOld()));
+    }
+
+    private boolean isCheckpointOld() {
+        long ageMs = loop.nowMs() - savedMs;
+        return ageMs >= segmentsAllowed * MS_PER_SEGMENT_ALLOWED
+                || (ageMs >= segmentsAllowed * MS_PER_SEGMENT_WITH_SLACK
+                        && (loop.cpuUs() - savedCpuUs) / 1000 < ageMs / 2);
     }
 
     /** The log is noted now, and a follower's image comes when it has applied that far. */
@@ -401,6 +414,7 @@ public final class ShardStore {
         saving = false;
         mayMerge = true;
         savedMs = loop.nowMs();
+        savedCpuUs = loop.cpuUs();
         walPosition = position;
         checkpointedEnd = historyEnd;
         keysAtCheckpoint = storage.keys().get();
