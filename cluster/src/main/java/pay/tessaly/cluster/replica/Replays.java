@@ -16,7 +16,7 @@ final class Replays {
     private record Waiting(Shard shard, BooleanSupplier slice) {}
 
     /** Elections and the feed's reader wait for so many slices in a row at most. */
-    private static final long MOST_SLICES_A_TURN = 10;
+    private static final long MOST_SLICES_A_TURN = 4;
 
     private final Loop loop;
     private final PriorityQueue<Waiting> unfinished = new PriorityQueue<>(
