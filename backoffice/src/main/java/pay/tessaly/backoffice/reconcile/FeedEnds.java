@@ -33,6 +33,7 @@ final class FeedEnds {
     private long lastStride;
 
     private long probedAfterSeq;
+    private long highestSeq;
     private String problem = "";
 
     /** @param feed one that has shown a first row */
@@ -46,6 +47,11 @@ final class FeedEnds {
         long otherMs = latest(shown, lastSeq);
         keep(shown, new End(lastSeq, askedMs));
         return Math.min(otherMs, askedMs);
+    }
+
+    /** Takes a row that any page has shown. */
+    void noteRow(long seq) {
+        highestSeq = Math.max(highestSeq, seq);
     }
 
     /** @param newRows how many the short page had, which says how fast the feed grows */
@@ -85,7 +91,10 @@ final class FeedEnds {
                         lastStride = stride;
                         confirm(new End(end.lastSeq, end.askedMs - feed.lagMs()), knownSeq);
                     } else if (nextStride <= MAX_STRIDE) {
-                        probe(knownSeq, nextStride, 2 * nextStride);
+                        // From a stride of one, doubling alone takes twenty requests to overtake a sale's feed, and a
+                        // shard that has restarted refuses its clients until then.
+                        long further = Math.clamp(2 * (highestSeq - knownSeq), nextStride, MAX_STRIDE);
+                        probe(knownSeq, further, 2 * further);
                     } else {
                         finish("its pages end at row " + knownSeq + ", but it has many more");
                     }

@@ -77,7 +77,7 @@ final class FeedReader {
         long newRows;
         boolean needsProbe;
 
-        /** Until it has a row or a shard has come to it, it may lie far beyond the feed's end. */
+        /** Until a shard has come to it, it may lie far beyond the feed's end. */
         boolean isReached;
 
         /** If its last read reached the feed's end, a time at which the feed is known to have had no more. */
@@ -426,7 +426,7 @@ final class FeedReader {
             pagesAhead = Math.max(1, pagesAhead - 1);
         }
         if (chunk.lastSeq > page.lastSeq) {
-            page.isReached = true;
+            page.ends.noteRow(chunk.lastSeq);
             List<RowBlocks.Part> parts = new ArrayList<>();
             chunk.byShard.forEach((shard, rows) -> parts.add(page.rows.add(shard, rows)));
             spareBuffers = chunk.byShard;

@@ -149,6 +149,7 @@ final class Reconciler implements Duty {
             int gateway = followed;
             matching.follow(gateway + 1);
             if (readerOf(gateway).id() == context.shard().id()) {
+                leader.continuity().onReadingForOthers();
                 positions.put(
                         gateway,
                         new PositionKeeper(

@@ -11,8 +11,13 @@ import pay.tessaly.engine.gateway.Settlements;
 class FeedEndsTest {
     private static final int ROWS_A_SECOND = 20;
 
+    /** How far the pages that have been read are behind the feed's end. */
+    private static final int LAG_IN_REQUESTS = 3;
+
     private final SteppedLoop loop = new SteppedLoop();
     private long rows = 8000;
+    private long rowsARequest;
+    private int requests;
 
     private final FeedEnds ends = new FeedEnds(
             new Settlements() {
@@ -23,6 +28,9 @@ class FeedEndsTest {
 
                 @Override
                 public void probe(long seq, Consumer<Boolean> then, Consumer<String> failed) {
+                    requests++;
+                    ends.noteRow(rows - LAG_IN_REQUESTS * rowsARequest);
+                    rows += rowsARequest;
                     then.accept(seq <= rows);
                 }
             },
@@ -57,5 +65,16 @@ class FeedEndsTest {
         }
 
         assertThat(ends.probedMs(read)).isNotEqualTo(Matching.NEVER);
+    }
+
+    @Test
+    void aNewReaderOvertakesTheFeedOfASaleInAFewRequests() {
+        rows = 4_000_000;
+        rowsARequest = 15_000;
+
+        ends.probeAfter(rows - LAG_IN_REQUESTS * rowsARequest, 5000);
+
+        assertThat(requests).isLessThan(10);
+        assertThat(ends.probedMs(rows)).isNotEqualTo(Matching.NEVER);
     }
 }

@@ -93,6 +93,7 @@ final class ContinuityWatch implements Continuity {
     private boolean hasStarted;
     private boolean mayAccept;
     private boolean isTold;
+    private boolean readsForOthers;
 
     ContinuityWatch(Reactor reactor, PeerLink link, ShardLog log, Claim claim, Replicas.Shared shared, Shard shard) {
         loop = reactor.loop();
@@ -390,6 +391,16 @@ final class ContinuityWatch implements Continuity {
     @Override
     public boolean isWatched() {
         return !isAssured() || loop.nowMs() - ledMs < WATCHED_MS;
+    }
+
+    @Override
+    public void onReadingForOthers() {
+        readsForOthers = true;
+    }
+
+    /** Whether a comparison may be under way that a new leader would begin anew. One that is stuck holds no leader for long. */
+    boolean needsItsLeader() {
+        return (readsForOthers || state == State.DOUBTED) && loop.nowMs() - ledMs < WATCHED_MS;
     }
 
     @Override

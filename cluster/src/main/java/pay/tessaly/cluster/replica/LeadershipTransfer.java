@@ -194,8 +194,14 @@ final class LeadershipTransfer {
 
     void postponeHandBack() {
         soonestHandBackMs = reactor.loop().nowMs() + HAND_BACK_MIN_MS;
-        if (handBackAtMs < soonestHandBackMs) {
-            handBackAtMs = soonestHandBackMs + reactor.loop().random().nextLong(HAND_BACK_SPREAD_MS);
+        postponeHandBackWhileHealthy();
+    }
+
+    /** An impaired leader steps down as soon as before. */
+    void postponeHandBackWhileHealthy() {
+        long soonestMs = reactor.loop().nowMs() + HAND_BACK_MIN_MS;
+        if (handBackAtMs < soonestMs) {
+            handBackAtMs = soonestMs + reactor.loop().random().nextLong(HAND_BACK_SPREAD_MS);
         }
     }
 }

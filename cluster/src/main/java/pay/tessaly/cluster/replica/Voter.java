@@ -282,6 +282,8 @@ final class Voter implements Consensus.Owner {
         if (continuity.isImminent()) {
             // Another leader would begin the comparison anew, while clients wait.
             handOver.postponeHandBack();
+        } else if (continuity.needsItsLeader()) {
+            handOver.postponeHandBackWhileHealthy();
         }
         int successor =
                 current.hasFailed() ? handOver.anySuccessor(group) : handOver.successor(group, current.isBusy());

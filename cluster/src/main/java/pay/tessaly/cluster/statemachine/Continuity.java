@@ -40,6 +40,9 @@ public interface Continuity {
     /** Whether what is new in the outside record must be compared. That goes on for a while, since the record may lag. */
     boolean isWatched();
 
+    /** This shard's leader reads an outside record for other shards, whose comparisons may end later than its own. */
+    void onReadingForOthers();
+
     /** @param records every outside record, always in the same order. The shard is assured once it matches them all */
     void onCompared(List<Match> records);
 
