@@ -6,6 +6,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -150,10 +151,13 @@ public final class BackupRoutes {
 
     private static void segments(Exchange exchange) {
         exchange.requireLevel(FeatureLevel.V0_7);
-        replica(exchange)
-                .segments(
-                        number(exchange, "from"),
-                        listed -> pass(exchange, listed == null ? null : out -> out.list(listed, SegmentId::write)));
+        Consumer<@Nullable List<SegmentId>> then =
+                listed -> pass(exchange, listed == null ? null : out -> out.list(listed, SegmentId::write));
+        if (exchange.target().whole("unsealed", 0, 1, 0) == 1) {
+            replica(exchange).unsealedSegment(number(exchange, "from"), then);
+        } else {
+            replica(exchange).segments(number(exchange, "from"), then);
+        }
     }
 
     private static void segment(Exchange exchange) {

@@ -185,6 +185,7 @@ calls:
     path: {shard: {type: integer, minimum: 1}}
     parameters:
       - {name: from, in: query, required: true, schema: {$ref: Count}}
+      - {name: unsealed, in: query, description: For the one that will be sealed from there., schema: {type: integer, minimum: 0, maximum: 1}}
       - {name: slot, in: query, description: Which replica., schema: {type: integer, minimum: 0, maximum: 4}}
       - {name: format, in: query, description: For the bytes alone., schema: {type: string, enum: [binary]}}
     answers: {200: [BackupData, application/octet-stream]}

@@ -18,6 +18,7 @@ import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.OutlineCopy;
+import pay.tessaly.cluster.store.SegmentId;
 import pay.tessaly.cluster.store.ShardStore;
 import pay.tessaly.cluster.store.Snapshot;
 
@@ -55,10 +56,11 @@ final class Export {
     static final int RUNS = 31;
     static final int RUN_PIECE = 32;
 
-    /** Since V0_7, as is the next. */
+    /** Since V0_7, as are the next two. */
     static final int OUTLINES = 33;
 
     static final int RECORDS_AT_HAND = 34;
+    static final int SEGMENT_ID = 35;
 
     private static final long KEEP_UNUSED_MS = 10_000;
 
@@ -185,6 +187,10 @@ final class Export {
                                 () -> reply.accept(known ? new Answer.Ok(new byte[0]) : Answer.unavailable("not yet")));
             }
             case SEGMENTS -> files.listSegments(request, reply);
+            case SEGMENT_ID ->
+                store.readSegmentId(
+                        request.number(),
+                        id -> reply.accept(Answer.ok(out -> out.list(id.stream().toList(), SegmentId::write))));
             case SEGMENT_PIECE -> files.serveSegment(request, reply);
             case RUNS -> files.listRuns(reply);
             case RUN_PIECE -> files.serveRun(request, reply);

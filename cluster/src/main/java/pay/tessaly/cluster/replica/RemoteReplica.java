@@ -86,10 +86,19 @@ public record RemoteReplica(Router router, int shard, String address) {
         });
     }
 
-    /** Some of its sealed segments that start at or after a position, in their order. From level V0_7 on, as are the next three. */
+    /** Some of its sealed segments that start at or after a position, in their order. From level V0_7 on, as are the fetches of files below. */
     public void segments(long from, Consumer<@Nullable List<SegmentId>> then) {
+        fetchIds(Export.SEGMENTS, from, then);
+    }
+
+    /** The id that the segment from a position will have once it is sealed, or none. */
+    public void unsealedSegment(long from, Consumer<@Nullable List<SegmentId>> then) {
+        fetchIds(Export.SEGMENT_ID, from, then);
+    }
+
+    private void fetchIds(int type, long from, Consumer<@Nullable List<SegmentId>> then) {
         fetch(
-                out -> out.number(Export.SEGMENTS).number(from),
+                out -> out.number(type).number(from),
                 bytes -> then.accept(bytes == null ? null : new Decoder(bytes).list(SegmentId::read)));
     }
 

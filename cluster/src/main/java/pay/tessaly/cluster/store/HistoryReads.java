@@ -53,6 +53,23 @@ final class HistoryReads {
                 () -> then.accept(null));
     }
 
+    /** The id of the segment from a position that may lie inside a record. Empty if this disk lacks any of it. */
+    void idFrom(long from, long end, int segmentBytes, Consumer<Optional<SegmentId>> then) {
+        long reach = SegmentDraft.reach(from, segmentBytes);
+        jobs.attempt(
+                () -> from < HistoryFile.START || from >= end || reach > end || hasAbsent(from, reach)
+                        ? Optional.<SegmentId>empty()
+                        : file.get()
+                                .recordsIfAny(from, end, 1)
+                                .map(_ -> file.get().recordsReaching(from, reach, end))
+                                .map(records -> SegmentDraft.idOf(from, records, segmentBytes)),
+                then,
+                damage -> {
+                    scrubber.report(damage);
+                    then.accept(Optional.empty());
+                });
+    }
+
     private boolean hasAbsent(long from, long to) {
         return file.get().firstAbsent(from) < Math.min(to, file.get().outlines().end());
     }

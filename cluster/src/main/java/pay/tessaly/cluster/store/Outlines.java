@@ -106,7 +106,7 @@ final class Outlines {
 
     /** The file for all of a segment's records. */
     byte[] make(Outline.Form form, int segmentBytes, long from, byte[] records, Predicate<ShardHistory.Item> leaves) {
-        return draft(form, SegmentDraft.digestOf(from, records, segmentBytes), from)
+        return draft(form, SegmentDraft.idOf(from, records, segmentBytes).digest(), from)
                 .addAll(records, leaves)
                 .finish();
     }

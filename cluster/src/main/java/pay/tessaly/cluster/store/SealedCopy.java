@@ -21,6 +21,9 @@ public final class SealedCopy {
         List<SegmentId> segmentsFrom(long position);
 
         SegmentPiece piece(SegmentId id, int offset);
+
+        /** The id that the segment from a position will have once it is sealed. Empty unless the replica's disk has all its records. */
+        Optional<SegmentId> unsealedFrom(long position);
     }
 
     private final ShardFiles target;
@@ -32,6 +35,9 @@ public final class SealedCopy {
     private final Queue<SegmentId> listed = new ArrayDeque<>();
     private final Fetcher unsealed = new Fetcher();
     private boolean mayListMore = true;
+
+    /** Whether the earlier backup may reach further into what the replica has yet to seal. */
+    private boolean mayShareMore = true;
 
     /** A segment that is no use, such as one that ends beyond this backup, must not be listed again. */
     private long listedUpTo = HistoryFile.START;
@@ -66,6 +72,9 @@ public final class SealedCopy {
             }
             SegmentId next = listed.peek();
             long from = position;
+            if (next == null && shareUnsealed(historyEnd)) {
+                continue;
+            }
             if (next == null || next.from() > from) {
                 long upTo = next == null ? historyEnd : Math.min(next.from(), historyEnd);
                 byte[] records = unsealed.reaching(from, Math.min(upTo, SegmentDraft.reach(from, segmentBytes)));
@@ -79,6 +88,15 @@ public final class SealedCopy {
             }
         }
         return Optional.empty();
+    }
+
+    /** A busy node leaves gigabytes unsealed, and each backup would fetch them all again only to learn their digests. */
+    private boolean shareUnsealed(long historyEnd) {
+        Optional<SegmentId> shared = (mayShareMore ? source.unsealedFrom(position) : Optional.<SegmentId>empty())
+                .filter(id -> id.to() <= historyEnd && takeEarlier.test(segments.nameOf(id)));
+        shared.ifPresent(id -> position = id.to());
+        mayShareMore = shared.isPresent();
+        return mayShareMore;
     }
 
     /** One that the replica has evicted, or finds damaged, comes as records. */
@@ -99,7 +117,7 @@ public final class SealedCopy {
     }
 
     private void seal(long from, byte[] records) {
-        var id = new SegmentId(from, from + records.length, SegmentDraft.digestOf(from, records, segmentBytes));
+        SegmentId id = SegmentDraft.idOf(from, records, segmentBytes);
         if (!takeEarlier.test(segments.nameOf(id))) {
             SegmentDraft draft = new SegmentDraft(from, SegmentDraft.blockBytes(segmentBytes));
             draft.add(records, 0, id.to());

@@ -54,14 +54,14 @@ final class SegmentDraft {
         return (from / segmentBytes + 1) * segmentBytes;
     }
 
-    /** What the id of the segment with these records will have, without the work of sealing it. */
-    static long digestOf(long from, byte[] records, int segmentBytes) {
+    /** The id that the segment with these records will have, without the work of sealing it. */
+    static SegmentId idOf(long from, byte[] records, int segmentBytes) {
         long digest = from;
         for (int start = 0, end; start < records.length; start = end) {
             end = Frames.boundaryFrom(records, start, (long) start + blockBytes(segmentBytes));
             digest = ByteHash.of(new Text(records, start, end - start), digest);
         }
-        return digest;
+        return new SegmentId(from, from + records.length, digest);
     }
 
     /** Where the next record goes. */

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -437,6 +438,11 @@ public final class ShardStore {
         } else {
             reads.some(from, end, maxBytes, then);
         }
+    }
+
+    /** See {@link SealedCopy.Source#unsealedFrom}. */
+    public void readSegmentId(long from, Consumer<Optional<SegmentId>> then) {
+        reads.idFrom(from, readableEnd(), SegmentDraft.segmentBytes(wal.segmentBytes()), then);
     }
 
     private long readableEnd() {

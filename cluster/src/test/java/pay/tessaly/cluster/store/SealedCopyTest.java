@@ -8,7 +8,9 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import pay.tessaly.base.Encoder;
@@ -25,8 +27,10 @@ class SealedCopyTest {
     private static final class Replica implements SealedCopy.Source {
         final List<Long> ends = new ArrayList<>();
         final Map<SegmentId, byte[]> files = new LinkedHashMap<>();
+        final List<SegmentId> whole = new ArrayList<>();
         final byte[] history;
         int calls;
+        long firstFetched = Long.MAX_VALUE;
 
         Replica(SplittableRandom random) {
             Encoder all = Format.HISTORY.header();
@@ -44,6 +48,7 @@ class SealedCopyTest {
                     files.put(
                             sealed.id(), random.nextInt(4) > 0 ? sealed.parts().getFirst() : new byte[0]);
                 }
+                whole.add(sealed.id());
                 from = sealed.id().to();
             }
         }
@@ -55,6 +60,7 @@ class SealedCopyTest {
         @Override
         public byte[] recordsFrom(long position) {
             count();
+            firstFetched = Math.min(firstFetched, position);
             return Arrays.copyOfRange(history, (int) position, Math.min(history.length, (int) position + 700));
         }
 
@@ -72,6 +78,32 @@ class SealedCopyTest {
             count();
             return SegmentPiece.of(files.get(id), offset, 100);
         }
+
+        @Override
+        public Optional<SegmentId> unsealedFrom(long position) {
+            count();
+            return whole.stream().filter(id -> id.from() == position).findFirst();
+        }
+    }
+
+    @Test
+    void aLaterBackupFetchesNoUnsealedRecordsThatTheEarlierOneHas() {
+        Replica replica = new Replica(new SplittableRandom(1));
+        replica.files.clear();
+        long earlierEnd = replica.whole.get(2).to();
+        FileDisk earlier = new FileDisk(folder.resolve("earlier"));
+        FileDisk later = new FileDisk(folder.resolve("later"));
+        backUp(replica, earlier, 1, earlierEnd, _ -> false);
+        replica.firstFetched = Long.MAX_VALUE;
+
+        backUp(replica, later, 1, replica.history.length, name -> {
+            Optional<byte[]> file = Optional.ofNullable(earlier.read(name));
+            file.ifPresent(bytes -> later.replace(name, bytes));
+            return file.isPresent();
+        });
+
+        assertThat(replica.firstFetched).isEqualTo(earlierEnd);
+        assertHas(replica, later, 1, replica.history.length);
     }
 
     /** The replica goes on sealing during a long backup, so its last segment may begin before the backup's end and go beyond it. */
@@ -83,18 +115,23 @@ class SealedCopyTest {
             Replica replica = new Replica(random);
             long end = replica.ends.get(random.nextInt(replica.ends.size()));
 
-            new SealedCopy(new ShardFiles(disk, shard), replica, LOG_SEGMENT_BYTES, _ -> false)
-                    .write(
-                            new byte[] {1},
-                            end,
-                            tasks -> tasks.toList().reversed().forEach(Runnable::run));
+            backUp(replica, disk, shard, end, _ -> false);
 
-            HistoryFile copy =
-                    new HistoryFile(disk, Storage.folderOf(shard), HistoryChecksums.offline(shard), new DamageCounts());
-            assertThat(copy.segments().end()).isEqualTo(end);
-            assertThat(copy.records(HistoryFile.START, end, (int) end))
-                    .isEqualTo(Arrays.copyOfRange(replica.history, (int) HistoryFile.START, (int) end));
-            copy.close();
+            assertHas(replica, disk, shard, end);
         }
+    }
+
+    private static void backUp(Replica replica, FileDisk disk, int shard, long end, Predicate<String> takeEarlier) {
+        new SealedCopy(new ShardFiles(disk, shard), replica, LOG_SEGMENT_BYTES, takeEarlier)
+                .write(new byte[] {1}, end, tasks -> tasks.toList().reversed().forEach(Runnable::run));
+    }
+
+    private static void assertHas(Replica replica, FileDisk disk, int shard, long end) {
+        HistoryFile copy =
+                new HistoryFile(disk, Storage.folderOf(shard), HistoryChecksums.offline(shard), new DamageCounts());
+        assertThat(copy.segments().end()).isEqualTo(end);
+        assertThat(copy.records(HistoryFile.START, end, (int) end))
+                .isEqualTo(Arrays.copyOfRange(replica.history, (int) HistoryFile.START, (int) end));
+        copy.close();
     }
 }

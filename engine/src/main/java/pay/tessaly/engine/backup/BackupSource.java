@@ -2,6 +2,7 @@ package pay.tessaly.engine.backup;
 
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.store.SealedCopy;
@@ -21,7 +22,16 @@ public record BackupSource(int shard, Function<String, byte[]> get) implements S
 
     @Override
     public List<SegmentId> segmentsFrom(long position) {
-        return new Decoder(fetch("segments?from=" + position)).list(SegmentId::read);
+        return list("from=" + position);
+    }
+
+    @Override
+    public Optional<SegmentId> unsealedFrom(long position) {
+        return list("unsealed=1&from=" + position).stream().findFirst();
+    }
+
+    private List<SegmentId> list(String query) {
+        return new Decoder(fetch("segments?" + query)).list(SegmentId::read);
     }
 
     @Override
