@@ -197,7 +197,7 @@ public final class Node {
 
     /** For a host that warms the code up beside the node. It must stop when this is no longer under way, and end this when it has done. */
     public WarmUp beginWarmUp() {
-        warmUp.begin(reactors.getFirst().loop().nowMs());
+        warmUp.begin(reactors.getFirst().loop().nowMs(), view.hasPlacement());
         return warmUp;
     }
 

@@ -21,19 +21,25 @@ public final class WarmUp {
     /** The first may have seen only a moment of the load. */
     private static final int UPDATES_TO_MEASURE = 2;
 
+    /** By then a joint start is over, and its clients have ended the warm-up if there are any. */
+    private static final long JOINT_START_MS = 10_000;
+
     private final AtomicLong appliedBytes = new AtomicLong();
     private volatile boolean isUnderWay;
     private volatile boolean holdsBack;
     private volatile boolean hasFollowed;
     private volatile boolean hasLed;
     private volatile boolean hasColdPeers;
+    private volatile boolean mayBeJointStart;
     private final AtomicInteger updatesAsFollower = new AtomicInteger();
     private long beganMs;
     private long updatedMs;
     private long lastBytesPerS;
 
-    public synchronized void begin(long nowMs) {
+    /** @param isRestart whether the node is a member already */
+    public synchronized void begin(long nowMs, boolean isRestart) {
         isUnderWay = true;
+        mayBeJointStart = isRestart;
         beganMs = nowMs;
         updatedMs = nowMs;
     }
@@ -44,6 +50,14 @@ public final class WarmUp {
 
     public boolean isUnderWay() {
         return isUnderWay;
+    }
+
+    /**
+     * Whether the warm-up must not start yet. After a joint start every client waits for the logs' replay, which takes about twice as long
+     * beside a rehearsal that is setting itself up, even at a low priority.
+     */
+    public boolean mustWait() {
+        return isUnderWay && mayBeJointStart && (hasColdPeers || !(hasFollowed || hasLed));
     }
 
     /** Whether this node should be given no leaders and no clients yet. A follower first takes a second to measure the load. */
@@ -85,6 +99,7 @@ public final class WarmUp {
         if (hasFollowed) {
             updatesAsFollower.incrementAndGet();
         }
+        mayBeJointStart &= nowMs - beganMs < JOINT_START_MS;
         lastBytesPerS = bytesPerS;
         updatedMs = nowMs;
     }

@@ -18,7 +18,7 @@ final class Rehearsal {
     static final int CHECKOUTS = 30_000;
 
     private static final Logger LOG = LoggerFactory.getLogger(Rehearsal.class);
-    private static final Duration POLL = Duration.ofMillis(100);
+    static final Duration POLL = Duration.ofMillis(100);
 
     private Rehearsal() {}
 

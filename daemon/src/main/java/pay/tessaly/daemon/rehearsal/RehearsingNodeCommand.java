@@ -3,6 +3,7 @@ package pay.tessaly.daemon.rehearsal;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.io.Scheduling;
 import pay.tessaly.cluster.replica.WarmUp;
@@ -33,8 +34,11 @@ public final class RehearsingNodeCommand extends NodeCommand {
         WarmUp warmUp = node.beginWarmUp();
         Thread.ofPlatform().name(THREAD).daemon().start(() -> {
             try {
+                while (warmUp.mustWait()) {
+                    LockSupport.parkNanos(Rehearsal.POLL.toNanos());
+                }
                 var room = new SpareRoom();
-                if (Rehearsal.play(
+                if (warmUp.isUnderWay() && Rehearsal.play(
                         Rehearsal.CHECKOUTS,
                         () -> warmUp.isUnderWay() ? room.whyNot() : "this node leads real payments")) {
                     Scheduling.lowerOptimizerOnceRehearsed();
