@@ -30,9 +30,6 @@ import pay.tessaly.money.saga.Effect;
  * them, and no gateway call is started for them. Callers wait for that one commit.
  */
 public final class ShardLeader implements LeaderRole {
-    /** A caller asks about ten times in its wait, so some two hundred can wait at each shard. */
-    private static final int MOST_PUT_OFF = 2000;
-
     private final int shard;
     private final ShardState state;
     private final Leader leader;
@@ -46,7 +43,6 @@ public final class ShardLeader implements LeaderRole {
 
     private boolean beganAsStandby;
     private boolean startsAtMark;
-    private int putOff;
 
     /** The last that began. Null below the floor. */
     private @Nullable Stint stint;
@@ -166,7 +162,9 @@ public final class ShardLeader implements LeaderRole {
     private Decision decide(Decoder command) {
         Decoder body = state.history().encloses() ? command.fork() : command;
         PartTag tag = PartTag.take(body);
-        if (duties == null || state.ownership().isFilling() || putsOffForVerdict()) {
+        if (duties == null
+                || state.ownership().isFilling()
+                || leader.continuity().isImminent()) {
             return new Decision.AnswerNow(notServing());
         }
         Answer loss = duties.sagas().lossAgainstCommand(tag, body);
@@ -205,7 +203,7 @@ public final class ShardLeader implements LeaderRole {
                     ? null
                     : duties.sagas().lossAgainstQuery(tag, query);
             // Other shards get the feeds through this one, and need them to settle their own doubts.
-            if (tag != PartTag.RECONCILIATION && !isFeed && putsOffForVerdict()) {
+            if (leader.continuity().isImminent() && tag != PartTag.RECONCILIATION && !isFeed) {
                 reply.accept(sendAgain);
             } else if (loss != null) {
                 reply.accept(loss);
@@ -215,14 +213,6 @@ public final class ShardLeader implements LeaderRole {
                 reply.accept(tooNew(tag.since()));
             }
         }
-    }
-
-    /**
-     * After a restart, a few callers wait for the shard's verdict and see no refusal. A crowd is refused at once. Its repeats would take
-     * the CPU from the comparison, and its long waits would pass for overload, so that the nodes refused work for seconds afterwards.
-     */
-    private boolean putsOffForVerdict() {
-        return leader.continuity().isImminent() && putOff++ < MOST_PUT_OFF;
     }
 
     private boolean exists(PartTag tag) {

@@ -66,26 +66,6 @@ class RestartTimeTest {
         assertThat(time.passUntil(() -> !other.leads(reader.id()), 15_000)).isTrue();
     }
 
-    @Test
-    void oneCallerWaitsForTheVerdictButACrowdIsRefusedAtOnce() {
-        List<Shard> shards = sellAndKillAll(2).shards(ShardKinds.CHECKOUT);
-        world.machines().forEach(Machine::start);
-        time.passUntil(() -> shards.stream().allMatch(this::isLed), 10_000);
-        List<Reply> answers = new ArrayList<>();
-
-        world.client().call("GET", "/v1/checkouts/c0", "", answers::add);
-        time.passMs(200);
-        assertThat(answers).isEmpty();
-
-        IntStream.range(0, 1000).forEach(_ -> world.client().call("GET", "/v1/checkouts/c0", "", answers::add));
-        time.passMs(400);
-        assertThat(answers).hasSize(1001).allMatch(reply -> reply.status() == 503);
-    }
-
-    private boolean isLed(Shard shard) {
-        return world.machines().stream().anyMatch(machine -> machine.leads(shard.id()));
-    }
-
     private static String preferredOf(Shard shard) {
         return shard.assignments().get(shard.preferred()).node();
     }
