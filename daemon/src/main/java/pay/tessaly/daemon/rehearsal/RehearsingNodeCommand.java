@@ -38,9 +38,10 @@ public final class RehearsingNodeCommand extends NodeCommand {
                     LockSupport.parkNanos(Rehearsal.POLL.toNanos());
                 }
                 var room = new SpareRoom();
-                if (warmUp.isUnderWay() && Rehearsal.play(
-                        Rehearsal.CHECKOUTS,
-                        () -> warmUp.isUnderWay() ? room.whyNot() : "this node leads real payments")) {
+                if (warmUp.isUnderWay()
+                        && Rehearsal.play(
+                                Rehearsal.CHECKOUTS,
+                                () -> warmUp.isUnderWay() ? room.whyNot() : "this node leads real payments")) {
                     Scheduling.lowerOptimizerOnceRehearsed();
                 }
             } finally {
