@@ -162,7 +162,7 @@ class BackupIT {
         String name = insist(admin, "GET", "/v1/cluster", "").path("cluster").asString();
         List<String> lines = List.of("", name + ":a:c-0::1", name + ":a:listed::1\r");
         Files.write(folder.resolve("holds.txt"), lines);
-        assertThat(tpay(1, "recover", "--finish", "--holds=missing.txt", url)).contains("must be a readable file");
+        assertThat(tpay(1, "recover", "--finish", "--holds=missing.txt", url)).contains("must be a readable text file");
         assertThat(tpay(0, "recover", "--finish", "--holds=holds.txt", url))
                 .contains("no longer searched first. 1 authorizations");
         assertThat(voidedHolds(gateway)).containsExactly("listed");
