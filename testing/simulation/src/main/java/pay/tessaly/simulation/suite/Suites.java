@@ -176,6 +176,7 @@ public final class Suites {
                     ChallengeSuites.all(),
                     AttemptSuites.all(),
                     ControlSuites.all(),
+                    HealthySuites.all(),
                     PartSuites.all(),
                     SplitSuites.all())
             .flatMap(each -> each)

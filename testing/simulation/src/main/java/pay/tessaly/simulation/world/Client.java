@@ -34,6 +34,7 @@ public final class Client {
     private String era = "";
     private boolean claimsAllAreNew;
     private boolean samples;
+    private boolean allowsRefusals = true;
     /** By path, the era of each payment's first attempt. */
     private final Map<String, String> firstSentIn = new HashMap<>();
 
@@ -50,6 +51,17 @@ public final class Client {
     /** Half of its requests now ask to be traced. */
     public void sampleTraces() {
         samples = true;
+    }
+
+    /** From now on a 429, 503 or 504 fails the run. */
+    public void allowNoRefusal() {
+        allowsRefusals = false;
+    }
+
+    /** A capture that meets a cancel must wait for the void's outcome, however healthy the cluster is. */
+    private static boolean isClustersRefusal(Reply reply) {
+        return (reply.isRefusal() || reply.status() == 504)
+                && !reply.text("detail").contains("outcome waits for the gateway");
     }
 
     private String traceParent() {
@@ -123,6 +135,8 @@ public final class Client {
                     reply);
             String offered = response.headers().get(VERSION_HEADER);
             if (offered == null) {
+                Violation.unless(
+                        allowsRefusals || !isClustersRefusal(reply), "a healthy cluster turned a call away: %s", reply);
                 then.accept(reply);
             } else {
                 send(key, offered, machine, method, target, json, then);
