@@ -58,7 +58,8 @@ The aim was 15 ms at p50, so this is a miss. Each of the three waits takes 6 to 
 | **2 ms** | 4.7 | 5.6 | 8.8 | 17.9 |
 | 1 ms | 2.8 | 4.5 | 8.8 | 17.9 |
 
-A quick folder gets twice the objects for that, and a restore reads them all, so the gap didn't go lower. Real processes haven't been timed with it, and the aim is probably still missed.
+A quick folder gets twice the objects for that, and a restore reads them all, so the gap didn't go lower. **The aim is still missed.** On 12 cores, real processes added 23 and 22 ms at p50 (4f5fc4a0), and 32 ms beside busy tests (801a0d04).
+In that last run each of the three waits took 7 ms, and all else 12. On the same disk a new file took 2.0 ms to write, sync and rename, and an overwrite in place 0.3.
 What remains is four and a half writes: for each of three waits, half of the one under way and then its own. A write syncs a new file and then its folder, which took 3 to 13 ms on a busy ext4 disk.
 A head that is overwritten in place would need one sync and no commit of the file system's journal. It would need a format that survives a torn write, and wasn't built.
 

@@ -70,6 +70,19 @@ None of the four was switched off again here. The reasons are those of their own
 `LongBrownoutTest` has a brownout for an hour, at 5 checkouts a second. In one run 60% were accepted, open checkouts and calls together
 stayed between 42 and 80 in each minute that we looked at, and all was final 60 s after the heal. It counts open work and not bytes.
 
+On real processes, `brownout.json` ran once at 2,000 a second with its bad weather stretched to an hour (801a0d04). The nodes shared 16 cores with tests, at a load of 50 to 150.
+They accepted 4.39 million of 7.38 million checkouts, **all was final 29.5 s after the heal,** and the audit was clean.
+
+| On the three nodes | Minutes 10 to 20 | Minutes 50 to 60 |
+| --- | --- | --- |
+| The least heap after a collection, MB | 471; 415; 509 | 531; 458; 459 |
+| The most resident memory, MiB | 2,389 | 2,416 |
+| Open files, at minutes 12 and 55 | 202; 200; 199 | 215; 216; 209 |
+
+There was no full collection. The slow growth of the open files wasn't traced. The run's verdict was FAIL for one limit of that workload: reads took 368 ms at p99, where it allows 250.
+
+The brownout with node faults at 25,000 a second has run only once, and was final 25.6 s after the heal (4f5fc4a0).
+
 ## What can't be mended here
 
 The other late payments in the known defects come from a fault that is still going on. [Passed shoppers](bugs/passed-shoppers-wait-minutes.md) need more calls than the fallen rate allows in a minute.

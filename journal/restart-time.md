@@ -63,6 +63,42 @@ We suspected the rehearsal, whose low priority could hold a class's lock, of the
 **`marketplace.json`** once accepted only 4% in the 18 s after all nodes were killed. Its nodes are down for three of those, and it has no ahead-of-time cache. On the crowded machine we saw 13 s from their start to the first sale:
 2.5 for the JVM, 4.8 for 25 replicas' cold images and logs, and 5 for the comparison, which the hand-back restarted and which late captures kept extending. So by our reading it was the same wait, and the workload ends soon after it.
 
+## On a crowded host
+
+**The aim is still missed.** All runs here had their own 12 + 4 virtual CPUs, while the other 16 and the disk carried tests at a load of 50 to 150. The same build varies twofold with that, and no two builds ran in turn.
+So these figures show no gain in the usual case. They show only that the slowest kind of restart has gone.
+
+| Build | Seconds | The first accepted, s | Accepted from 8 s on, with repeats |
+| --- | --- | --- | --- |
+| 4f5fc4a0, beside another cluster | 9; 11; 26 | | |
+| 801a0d04, at a load of about 50 and then 90 | 6; 12 | 5; 7 | 100%; 99.9% |
+| With all the changes below (460e8a8c), at about 110 | **9; 12; 14** | 7; 8; 8 | 100%; 99.9%; **98.6%** |
+
+Every audit was clean. To trace it, we logged each step, and killed all nodes every 35 s of one unaudited sale.
+
+| Traced build | Seconds | Log to replay on a node, MB | From listening to the last replay's end, s |
+| --- | --- | --- | --- |
+| 801a0d04 | 11; 16; 16; 18 or more | 48; 57; 70; 80 | 7.4; 14.9; 11.3; 16.2 |
+| More checkpoints, and longer turns for the replay | 19; 16; 14 | 36; 31; not read | 7.2; 6.8; not read |
+| The same with no rehearsal | 20; 28 or more | 27; 49 | 4.5; 5.9 |
+| No rehearsal, and one optimizing compiler (`CICompilerCount=2`) | 14; 30 or more | 30; 57 | 5.2; 8.3 |
+| No rehearsal, and none of the cache's profiles (`-AOTReplayTraining`) | 14; 22 or more | 59; 59 | 7.0; 5.5 |
+| No rehearsal, and the usual thresholds (`CompileThresholdScaling=1`) | 9; 17 | 50; 58 | 5.1; 5.7 |
+| With a rehearsal, the reader kept in place, and a crowd refused at once | 21; 25; 20; 18; 20; 15 | 31; 27; 48; 38; 42; 40 | 9.9; 7.0; 8.8; 14.0; 8.0; 6.9 |
+
+**The seconds go to the CPU.** For at least 13 s after a start, a node's four cores are full. The compilers take about 1.45 of them, and the fronts one for refusing. That leaves one for both shard reactors, which wait for a CPU for a third of the time.
+A node listens after about 2 s, its shards have leaders 2 to 6 s later, and the feed's end takes four requests in a row. Cold nodes then take only 1.2 to 2.5 times the offered rate, so the backlog brings refusals for 1 to 10 s more.
+
+| Change | Why | By itself |
+| --- | --- | --- |
+| [The feed's reader stays in place, and probes in fewer steps](bugs/restart-waits-for-a-new-reader.md) | The last shards waited 20 s for a new reader | The three rows above that say "or more" after their first run were that |
+| A loop that is idle half of the time takes a checkpoint every 4 to 8 s | The replay is the longest step | 27 to 59 MB of log, where it was 48 to 80. Its cost in the tail wasn't measured |
+| The replay gets up to four slices in a row | The backlog of shards that served already took the loop, and the last replay ended after 15 s | Not measured apart from the checkpoints |
+| No rehearsal starts in the first 10 s of a joint start | Its set-up ran for the whole replay, and the reactors were blocked more often. We didn't find on which lock | The replay took 0.09 to 0.19 s for each MB without it, and 0.15 to 0.37 with it |
+
+**What failed.** The two quickest recoveries were those in which leaders had refused their callers, and not kept them waiting for the verdict. So we refused a crowd at once (a32765fd). Six restarts showed no gain, and it was reverted.
+The three options of the JVM had two runs each, which is too few to choose by. They would change every node, so none was taken.
+
 ## New seeds
 
 These ran after the changes above, from 61000001, 61001001 and 61003001. No seed lost anything or gave a wrong answer.

@@ -115,6 +115,35 @@ and its start decides any backup of under a gigabyte. Images came as Base64 in J
 
 With level 2, and this release's later records, 226,521 checkouts took 977 bytes of history each. Sealed, that was 508, and **532 with the index** (6a1c7fd1, counted in a backup of one run). A more overloaded run gave about 560, since legs that are posted late get keys.
 
+## At five million checkouts
+
+`scripts/drill.sh full-books 25000` ran once with `sale-real.json`, four checkout shards and two ledger shards (801a0d04). Three nodes had four cores each and the tools four, while tests kept the machine's other cores and its disk busy.
+It accepted 5.36 million submits, which made 5,394 MB of history. The cluster was idle for each measure.
+
+| Measure | Result | Aim |
+| --- | --- | --- |
+| An empty node votes in every shard | 13.8 s, with 4,208 MB | 60 s |
+| A shard of 693 MB splits, once its history is sealed | 15.3 s | 60 s |
+| An uncached status read, p50 / p99 | 2.9 / 26 ms | 5 ms at p50 |
+| The first backup | 2,378 MB in 31.3 s | |
+| The second, which grew by 648 MB | 699 MB were new, or 1.08 times that | 1.2 times |
+| Its speed | **17.3 s, or 40 MB a second** | 200 |
+
+The split ran later on the same folders. An earlier try never began, because we had restarted the simulated gateway as another account, and the shards rightly waited for their feed.
+
+**Why the second backup was slow.** Busy nodes put their sealing off, and 3,622 MB were still unsealed. The command fetched all of that again, only to compute digests and find that the first backup had most of those segments.
+A replica now computes the id itself, and the command fetches only what is new. These ran in turn on the same folders, with sealing switched off:
+
+| The command | Seconds | Its CPU, s |
+| --- | --- | --- |
+| Before | 16.6 | 41 |
+| **With ids from the replica** | 11.4; 11.2; 11.5, or **62 MB a second** | 30; 31; 32 |
+| The same with six streams, and not three | 9.8 | 28 |
+| On 16 cores that the nodes shared, with three streams and with six | 8.7; 9.3 | 32; 41 |
+
+What is left is mostly CPU: the command compresses 1.1 GB that the nodes haven't, and hashes all 3 GB. More streams gained too little to take more from the nodes.
+We also weighed comparing only the last segment that both backups share. That needs no new call, but it infers the rest, and after a forced loss that position may lie inside a record.
+
 ## A cold page of the index
 
 The filters pass about one new id in 400 for each run, and the leader then reads a page. Reader threads would cost a hop even when that page is cached, and the workers run at a low priority.

@@ -8,6 +8,6 @@
 
 **Fix.** A lacking segment is filled to its usual end, from as many outlines as that takes and then from the history's own file. The sealer leaves a gap alone while the segment before it is lacking.
 
-**What is left.** If the newest segment is lost while the outlines end inside it, it may still come back as two files. No record is lost by that. To rule it out, a new replica would have to seal nothing until it was whole.
+**What is left.** If the newest segment is lost while the outlines end inside it, it may still come back as two files. No record is lost by that. A backup from that replica copies those 4 MiB once more. To rule it out, a new replica would have to seal nothing until it was whole, which isn't worth that.
 
 **Test.** That seed.

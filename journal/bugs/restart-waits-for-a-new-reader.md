@@ -1,8 +1,8 @@
 # restart-waits-for-a-new-reader
 
-**Found by** tracing ten restarts of all nodes at 7,000 checkouts a second, after one earlier run had taken 26 s. **Fixed.** No answer was wrong.
+**Found by** tracing 15 restarts of all nodes at 7,000 checkouts a second, after an earlier run had taken 26 s. That run's logs are gone, so it is only likely that this was its cause. **Fixed.** No answer was wrong.
 
-**How it showed.** Ten of twelve shards served again after 6 s. The other two refused their clients for 20 s more, with idle CPUs. Three of the ten restarts went like that.
+**How it showed.** Ten of twelve shards served again, and the other two refused their clients for 20 s more. Three of the 15 restarts went like that, and none of nine after the fix.
 
 **Cause.** The shard that reads the feed for all had ended its own [comparison](all-old-disks-deny-sales.md), and went back to its preferred leader a second later. The last shards hadn't compared yet, and the new reader had no proof of the feed's end.
 By then the others sold again, so the feed grew by tens of thousands of rows a second. The probe for its end began 16 rows ahead and doubled, which took 15 requests in a row of 450 ms or more.
