@@ -8,7 +8,7 @@ plant rest-not-voided legs checkout/PerLeg 'steps.uncaptured() > 0' 'count(State
 plant leg-terms-replaced legs checkout/PerLeg 'terms.equals(known.terms(leg))' 'known.terms(leg) != null'
 plant leg-shown-unposted legs api/LegView 'case CAPTURING, POSTING ->' 'case CAPTURING ->' 'case CAPTURED ->' 'case POSTING, CAPTURED ->'
 plant leg-and-whole legs checkout/Orchestrator 'action == CheckoutCommand.Action.CANCEL || action == CheckoutCommand.Action.CAPTURE' false
-plant refund-as-ordered legs checkout/Refund 'checkout.sold(leg)' 'order.legs().get(leg)'
+plant refund-as-ordered legs checkout/Refund 'checkout.sold(leg)' 'checkout.order().legs().get(leg)'
 plant leg-booked-twice legs reconcile/Booked '!legs.state(charge).hasEnded()' true
 plant expiry-drops-capture expiring-legs checkout/PerLeg 'if (state(leg) == State.WAITING)' 'if (state(leg).isUndecided())'
 plant posted-sale-unlisted legs ledger/LedgerMark 'number <= postedUpTo.getOrDefault(stream, 0L)' false

@@ -79,7 +79,11 @@ public final class CacheStories implements Scenario {
             long all = bytesOf(machine);
             Violation.unless(all <= budget, "%s keeps %d bytes of %d", machine, all, budget);
             long sealed = bytesIn(machine, "segments");
-            Violation.unless(sealed > sealedBefore / 8, "%s keeps only %d bytes of segments", machine, sealed);
+            // The log's spare segments vary from node to node, and may leave one less room than that.
+            long room = budget - (machine.node().diskBudget().usedBytes() - sealed);
+            Violation.unless(
+                    sealed > sealedBefore / 8 || room <= sealedBefore / 8,
+                    "%s keeps only %d bytes of segments, with room for %d", machine, sealed, room);
             Violation.unless(
                     filesOf(machine, LEDGER, "outlines").anyMatch(name -> !isUnevicted(name)),
                     "%s keeps its whole ledger",
