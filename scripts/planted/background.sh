@@ -2,4 +2,4 @@
 # Work that is done on a background thread.
 plant loan-drops-a-batch tick-faults replica/LazyApplier 'int left = applied; left > 0;' 'int left = steps.size(); left > 0;'
 plant copy-without-its-state faults replica/LazyApplier 'load(copy, image);' ''
-plant decoded-records-skipped faults reconcile/WaitingRecords 'decoded = next.isUsedUp() ? null : next;' 'decoded = null; scanned = history.end();'
+plant decoded-records-skipped faults:20 reconcile/WaitingRecords 'decoded = next.isUsedUp() ? null : next;' 'decoded = null; scanned = history.end();'

@@ -2,12 +2,12 @@
 # Sourced by plant-bugs.sh.
 
 # The restart rule, a part at a time.
-plant no-floor elections replica/RestartGuard 'return hasReachedFloor() || (floor != null && !last.isBefore(floor));' 'return true;'
+plant no-floor elections:8 replica/RestartGuard 'return hasReachedFloor() || (floor != null && !last.isBefore(floor));' 'return true;'
 plant one-report elections replica/RestartRule '|| abandoned.contains(peer);' '|| true;'
-plant no-peer-term close-calls replica/RestartRule 'mapToInt(Report::term)' 'mapToInt(_ -> 0)'
-plant no-nonce close-calls-0.4 replica/RestartGuard 'report.nonce() != nonce' false
+plant no-peer-term close-calls:2 replica/RestartRule 'mapToInt(Report::term)' 'mapToInt(_ -> 0)'
+plant no-nonce close-calls-0.4:10 replica/RestartGuard 'report.nonce() != nonce' false
 plant floor-never-lowered elections replica/RestartGuard 'start.floor().isBefore(floor)' false
-plant vote-not-spent close-calls raft/LogAdapter '.setVotedFor(self)' ''
+plant vote-not-spent close-calls:2 raft/LogAdapter '.setVotedFor(self)' ''
 
 # Quorum marks, a rule at a time.
 plant out-without-leaving absences replica/QuorumKeeper 'QuorumMark.Stage.LEAVING' 'QuorumMark.Stage.OUT'
@@ -20,10 +20,10 @@ plant own-disk-excuses absences replica/RestartRule 'return isOut(peer) &&' 'ret
 plant in-without-returning absences store/QuorumMark 'with(absence.at(Stage.RETURNING))' 'without(absence.replicaId)'
 plant new-host-unchecked absences replica/RestartRule 'return move.isOwn()' 'return false'
 plant witness-out absences replica/ReplicaHandoff '!handoffState.mark().excludes(each)' true
-plant old-host-out absences replica/Export '!store.log().mark().excludes(replicaId)' true
+plant old-host-out absences:10 replica/Export '!store.log().mark().excludes(replicaId)' true
 plant out-never-excuses dead-peer replica/RestartRule 'report.mark().saysOut(peer)' false
 plant copy-forgets-mark dead-peer store/Checkpoint 'checkpoint.log.appliedMark = QuorumMark.read(in);' ''
-plant stop-unprepared dead-peer replica/Departure '!released.contains(replica.shard())' false
+plant stop-unprepared dead-peer:6 replica/Departure '!released.contains(replica.shard())' false
 
 # Who is taken out, what a report waits for, and a move that a fault cuts short: each with three replicas and with five.
 for five in '' five-; do
@@ -44,19 +44,19 @@ done
 
 # Regaining a leader, and ending an overload.
 plant fixed-election-timeout slow-disks raft/Tasks 'task instanceof LeaderElectionTimeoutTask' false
-plant impatient-leader slow-disks raft/Patience 'tookMs > SLOW_ELECTION_MS' false
-plant retry-storm overload route/Circuit 'return open;' 'return false;' 'return (call.type ==' 'return true || (call.type =='
-plant votes-behind-requests overload route/Inbox 'spentMs < SLICE_MS' true
+plant impatient-leader slow-disks:7 raft/Patience 'tookMs > SLOW_ELECTION_MS' false
+plant retry-storm overload:1 route/Circuit 'return open;' 'return false;' 'return (call.type ==' 'return true || (call.type =='
+plant votes-behind-requests overload:1 route/Inbox 'spentMs < SLICE_MS' true
 
 # The fence, a part at a time.
-plant long-lease elections replica/ProposalBatcher '< Consensus.LEASE_MS' '< 1000'
-plant lease-from-answer close-calls replica/ProposalBatcher 'Math.max(confirmedMs, round.sentMs)' 'loop.nowMs()'
-plant stand-within-lease close-calls-0.4 raft/Voting 'watch.loyalForMs() <= 0' true
-plant no-wait-after-start close-calls-0.4 raft/Voting 'loop.nowMs() - startedMs > HEARTBEAT_TIMEOUT_MS' true
+plant long-lease elections:1 replica/ProposalBatcher '< Consensus.LEASE_MS' '< 1000'
+plant lease-from-answer close-calls:5 replica/ProposalBatcher 'Math.max(confirmedMs, round.sentMs)' 'loop.nowMs()'
+plant stand-within-lease close-calls-0.4:42 raft/Voting 'watch.loyalForMs() <= 0' true
+plant no-wait-after-start close-calls-0.4:8 raft/Voting 'loop.nowMs() - startedMs > HEARTBEAT_TIMEOUT_MS' true
 plant tenure-in-hand-over elections replica/Voter 'endBatcher(successor);' ''
 
 # Hand-overs under load.
-plant drain-starved busy-drain replica/LeadershipTransfer 'Consensus.ENTRIES_AN_APPEND' 'Consensus.MAX_LAG_ENTRIES' 'MAX_LAPSE_MS = 1000' 'MAX_LAPSE_MS = -1'
-plant return-starved busy-return replica/LeadershipTransfer 'Consensus.ENTRIES_AN_APPEND' 'Consensus.MAX_LAG_ENTRIES' 'MAX_LAPSE_MS = 1000' 'MAX_LAPSE_MS = -1'
+plant drain-starved busy-drain:1 replica/LeadershipTransfer 'Consensus.ENTRIES_AN_APPEND' 'Consensus.MAX_LAG_ENTRIES' 'MAX_LAPSE_MS = 1000' 'MAX_LAPSE_MS = -1'
+plant return-starved busy-return:1 replica/LeadershipTransfer 'Consensus.ENTRIES_AN_APPEND' 'Consensus.MAX_LAG_ENTRIES' 'MAX_LAPSE_MS = 1000' 'MAX_LAPSE_MS = -1'
 plant move-sheds-doubt moved-old-disks:1 replica/ContinuityWatch 'lastHost.wasAssured() && ' ''
 plant doubter-hands-over-assured moved-old-disks:1 replica/Voter 'mayTell && continuity.isAssured()' mayTell

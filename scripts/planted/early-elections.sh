@@ -2,20 +2,20 @@
 # Sourced by plant-bugs.sh.
 
 # The fence after an early election.
-plant inherited-calls-at-once elections replica/ProposalBatcher ' && earlierLeaseLeftMs() == 0' ''
-plant every-checkout-is-own elections gateway/CallDispatcher 'ownCheckouts.contains(call.ref().owner())' true
-plant vote-hides-lease close-calls raft/Voting 'leases.onEarlyVote(vote.leaseLeftMs());' ''
-plant lease-never-counted close-calls raft/Voting 'leases.onVoting();' ''
+plant inherited-calls-at-once elections:17 replica/ProposalBatcher ' && earlierLeaseLeftMs() == 0' ''
+plant every-checkout-is-own elections:17 gateway/CallDispatcher 'ownCheckouts.contains(call.ref().owner())' true
+plant vote-hides-lease close-calls:4 raft/Voting 'leases.onEarlyVote(vote.leaseLeftMs());' ''
+plant lease-never-counted close-calls:4 raft/Voting 'leases.onVoting();' ''
 plant early-below-the-level upgrade replica/Voter 'featureLevel().atLeast(FeatureLevel.V0_5)' 'featureLevel().atLeast(FeatureLevel.V0_2)'
 
 # Noticing a failure soon, and without a storm.
-plant closing-ignored failover raft/Consensus 'watch.onConnectionClosed();' ''
-plant silence-never-short failover raft/LeaderWatch 'LEAST_SILENCE_MS = 275' 'LEAST_SILENCE_MS = 700'
-plant gaps-forgotten false-alarms raft/LeaderWatch 'if (expectsMore) {' 'if (false) {'
-plant every-closing-believed false-alarms raft/LeaderWatch 'loop.nowMs() - closedMs >= CLOSINGS_APART_MS' true
-plant slow-followers-depose false-alarms raft/Consensus 'patience.onFollowersSlow();' ''
+plant closing-ignored failover:12 raft/Consensus 'watch.onConnectionClosed();' ''
+plant silence-never-short failover:1 raft/LeaderWatch 'LEAST_SILENCE_MS = 275' 'LEAST_SILENCE_MS = 700'
+plant gaps-forgotten false-alarms:3 raft/LeaderWatch 'if (expectsMore) {' 'if (false) {'
+plant every-closing-believed false-alarms:6 raft/LeaderWatch 'loop.nowMs() - closedMs >= CLOSINGS_APART_MS' true
+plant slow-followers-depose false-alarms:22 raft/Consensus 'patience.onFollowersSlow();' ''
 
 # Taking over open calls.
-plant every-call-is-young aged-calls gateway/CallSafety 'unusedMs + Math.min(replayWindowMs, MAX_REPLAY_WINDOW_MS)' 'Long.MAX_VALUE'
-plant dates-not-compared aged-calls gateway/KeyAges 'dateMs > bound.latestDateMs' true
-plant unbriefed-captures-unused early-captures gateway/InFlightCall ' && !doubt().wasUnanswered()' ' && false'
+plant every-call-is-young aged-calls:3 gateway/CallSafety 'unusedMs + Math.min(replayWindowMs, MAX_REPLAY_WINDOW_MS)' 'Long.MAX_VALUE'
+plant dates-not-compared aged-calls:1 gateway/KeyAges 'dateMs > bound.latestDateMs' true
+plant unbriefed-captures-unused early-captures:10 gateway/InFlightCall ' && !doubt().wasUnanswered()' ' && false'

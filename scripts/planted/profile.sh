@@ -2,5 +2,5 @@
 # Sourced by plant-bugs.sh.
 
 plant profile-not-shared declared-profile gateway/ProfileInForce 'own == null ? clusters : own.and(clusters)' 'own'
-plant account-not-named swapped-account gateway/GatewayLinks 'request.target().equals(StatedProfile.PATH) ? null : account' null
-plant calls-before-profile swapped-account gateway/GatewayWatch 'accounts.get(place).isOpen()' true
+plant account-not-named swapped-account:1 gateway/GatewayLinks 'request.target().equals(StatedProfile.PATH) ? null : account' null
+plant calls-before-profile swapped-account:1 gateway/GatewayWatch 'accounts.get(place).isOpen()' true

@@ -2,7 +2,7 @@
 # Sourced by plant-bugs.sh.
 
 # The last key that a reactor saw outlives its revocation.
-plant last-key-kept decisions api/Keyring 'lastKey = null;' ''
+plant last-key-kept decisions:7 api/Keyring 'lastKey = null;' ''
 
 # A request is answered with 429, and carried out all the same.
-plant refused-and-saved flood api/Exchange 'return hasRoom;' 'return true;'
+plant refused-and-saved flood:1 api/Exchange 'return hasRoom;' 'return true;'

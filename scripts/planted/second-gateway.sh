@@ -2,5 +2,5 @@
 # Sourced by plant-bugs.sh.
 
 # Records that forget their gateway.
-plant excess-at-hashed-gateway second-gateway-reconcile reconcile/Breaks 'excess.gateway()' 'pay.tessaly.money.saga.GatewayNumber.BY_HASH'
-plant failed-reversal-at-hashed-gateway second-gateway-reconcile reconcile/Booked 'saved.gateway()' 'GatewayNumber.BY_HASH'
+plant excess-at-hashed-gateway second-gateway-reconcile:1 reconcile/Breaks 'excess.gateway()' 'pay.tessaly.money.saga.GatewayNumber.BY_HASH'
+plant failed-reversal-at-hashed-gateway second-gateway-reconcile:4 reconcile/Booked 'saved.gateway()' 'GatewayNumber.BY_HASH'

@@ -83,7 +83,10 @@ public final class CacheStories implements Scenario {
             long room = budget - (machine.node().diskBudget().usedBytes() - sealed);
             Violation.unless(
                     sealed > sealedBefore / 8 || room <= sealedBefore / 8,
-                    "%s keeps only %d bytes of segments, with room for %d", machine, sealed, room);
+                    "%s keeps only %d bytes of segments, with room for %d",
+                    machine,
+                    sealed,
+                    room);
             Violation.unless(
                     filesOf(machine, LEDGER, "outlines").anyMatch(name -> !isUnevicted(name)),
                     "%s keeps its whole ledger",
