@@ -79,10 +79,10 @@ Every audit was clean. To trace it, we logged each step, and killed all nodes ev
 | Traced build | Seconds | Log to replay on a node, MB | From listening to the last replay's end, s |
 | --- | --- | --- | --- |
 | 801a0d04 | 11; 16; 16; 18 or more | 48; 57; 70; 80 | 7.4; 14.9; 11.3; 16.2 |
-| More checkpoints, and longer turns for the replay | 19; 16; 14 | 36; 31; not read | 7.2; 6.8; not read |
-| The same with no rehearsal | 20; 28 or more | 27; 49 | 4.5; 5.9 |
+| More checkpoints, and longer turns for the replay | 19; 16; 14 | 36; 31; 50 | 7.2; 6.8; 7.2 |
+| The same with no rehearsal | 20; 28 | 27; 49 | 4.5; 5.9 |
 | No rehearsal, and one optimizing compiler (`CICompilerCount=2`) | 14; 30 or more | 30; 57 | 5.2; 8.3 |
-| No rehearsal, and none of the cache's profiles (`-AOTReplayTraining`) | 14; 22 or more | 59; 59 | 7.0; 5.5 |
+| No rehearsal, and none of the cache's profiles (`-AOTReplayTraining`) | 14; 22 | 59; 59 | 7.0; 5.5 |
 | No rehearsal, and the usual thresholds (`CompileThresholdScaling=1`) | 9; 17 | 50; 58 | 5.1; 5.7 |
 | With a rehearsal, the reader kept in place, and a crowd refused at once | 21; 25; 20; 18; 20; 15 | 31; 27; 48; 38; 42; 40 | 9.9; 7.0; 8.8; 14.0; 8.0; 6.9 |
 
@@ -91,10 +91,10 @@ A node listens after about 2 s, its shards have leaders 2 to 6 s later, and the 
 
 | Change | Why | By itself |
 | --- | --- | --- |
-| [The feed's reader stays in place, and probes in fewer steps](bugs/restart-waits-for-a-new-reader.md) | The last shards waited 20 s for a new reader | The three rows above that say "or more" after their first run were that |
+| [The feed's reader stays in place, and probes in fewer steps](bugs/restart-waits-for-a-new-reader.md) | The last shards waited 20 s for a new reader | The runs of 28, 30 and 22 s above were of that kind |
 | A loop that is idle half of the time takes a checkpoint every 4 to 8 s | The replay is the longest step | 27 to 59 MB of log, where it was 48 to 80. Its cost in the tail wasn't measured |
 | The replay gets up to four slices in a row | The backlog of shards that served already took the loop, and the last replay ended after 15 s | Not measured apart from the checkpoints |
-| No rehearsal starts in the first 10 s of a joint start | Its set-up ran for the whole replay, and the reactors were blocked more often. We didn't find on which lock | The replay took 0.09 to 0.19 s for each MB without it, and 0.15 to 0.37 with it |
+| No rehearsal starts in the first 10 s of a joint start | Its set-up ran for the whole replay, and the reactors were blocked more often. We didn't find on which lock | The replay took 0.09 to 0.17 s for each MB without it, and 0.14 to 0.37 with it. Most runs without it had other options too |
 
 **What failed.** The two quickest recoveries were those in which leaders had refused their callers, and not kept them waiting for the verdict. So we refused a crowd at once (a32765fd). Six restarts showed no gain, and it was reverted.
 The three options of the JVM had two runs each, which is too few to choose by. They would change every node, so none was taken.
