@@ -2,18 +2,21 @@ package pay.tessaly.simulation.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.store.Format;
-import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.simulation.StoredFiles;
 import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.CardGateway;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
+import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.World;
 import tools.jackson.databind.json.JsonMapper;
 import tools.jackson.databind.node.ArrayNode;
@@ -32,10 +35,17 @@ final class ClusterRecording {
                       {'seller': 'flo', 'amount': 700, 'payable_on_release': true},
                       {'platform': 'shipping', 'amount': 599}]}""";
 
+    static final String RESERVED = """
+            {'shopper': 'u', 'currency': 'USD', 'payment_methods': [{'gateway': 'b', 'token': 'tok_b'}], 'legs': [{'seller': 'ivy', 'amount': 2000}]}""";
+
     private static final String CARDLESS_HOLD = """
             {'shopper': 'u', 'currency': 'USD', 'capture': 'manual',
              'legs': [{'seller': 'gus', 'amount': 400, 'funding': [{'source': 'gift-cards', 'amount': 400}]},
                       {'seller': 'hal', 'amount': 200, 'funding': [{'source': 'gift-cards', 'amount': 200}]}]}""";
+
+    private static final String TWO_LEGS = """
+            {'shopper': 'u', 'currency': 'USD', 'payment_methods': [{'gateway': 'gateway-1', 'token': '%s'}], %s
+             'legs': [{'seller': 'jo', 'amount': 3000, 'fee': 300}, {'seller': 'kim', 'amount': 1000}]}""";
 
     private static final List<String> READS = List.of(
             "checkouts/cart",
@@ -69,6 +79,18 @@ final class ClusterRecording {
             "accounts/platform:goodwill?currency=USD",
             "trial-balance",
             "ledger-summary?from=2020-01-01&to=2099-12-31",
+            "checkouts/one-capture",
+            "checkouts/one-capture/entries",
+            "checkouts/one-capture/timeline",
+            "checkouts/half-decided",
+            "checkouts/second-card",
+            "checkouts/reserved/entries",
+            "sellers/ivy/settings",
+            "sellers/ivy/destination",
+            "sellers/ivy/statement?currency=USD",
+            "sellers/lee/write-offs/w",
+            "accounts/seller:ivy:reserve?currency=USD",
+            "approvals",
             "journal?limit=1000",
             "events?limit=1000");
 
@@ -92,15 +114,19 @@ final class ClusterRecording {
     }
 
     private StoredFiles record() {
+        world.gateway().allowOneCapture();
         world.found();
         world.endFaultyTime();
-        Enabling.atOnce(world).keepNothingLocal();
+        Enabling archive = Enabling.atOnce(world);
+        archive.keepNothingLocal();
         put("gateways/b", CardGateway.resourceOf(1));
         world.time().passMs(2000);
         sell("evicted-cart");
         EvictedOrders old = new EvictedOrders(world);
         old.sellNew(80);
         old.awaitEviction();
+        // What is sealed from now on stays on the disks.
+        archive.keepLocal(1 << 30);
         put("checkouts/old-2/refunds/r?wait=5", "{'seller': 'ann', 'amount': 300}");
         trade();
         // New leaders upload new bases. A restore then finds what came before in those and the segments, and the rest
@@ -111,6 +137,10 @@ final class ClusterRecording {
         chargeBack();
         winOneLegAndLoseAnother();
         keepBooks();
+        captureOnce();
+        reserveAndWriteOff();
+        askApprovals();
+        old.sellNew(150);
         world.time().passMs(65_000);
         READS.forEach(this::noteAnswer);
         // The backup and a restore add to this feed.
@@ -156,12 +186,16 @@ final class ClusterRecording {
     /** @param lateFact its path at the simulated gateway */
     private void befall(String lateFact, String checkout, OperationType type, long amount) {
         CardGateway gateway = world.gateways().getLast();
-        OperationRecord operation = gateway.operations().stream()
+        gateway.control("POST", "/sim/" + lateFact, "{\"operation\": \"" + operationAt(gateway, checkout, type, amount) + "\"}");
+        world.time().passMs(5000);
+    }
+
+    private static String operationAt(CardGateway gateway, String checkout, OperationType type, long amount) {
+        return gateway.operations().stream()
                 .filter(each -> each.type() == type && each.amount() == amount && checkout.equals(each.checkout()))
                 .findFirst()
-                .orElseThrow();
-        gateway.control("POST", "/sim/" + lateFact, "{\"operation\": \"" + operation.id() + "\"}");
-        world.time().passMs(5000);
+                .orElseThrow()
+                .id();
     }
 
     private void keepBooks() {
@@ -178,6 +212,47 @@ final class ClusterRecording {
                 {'name': 'desk', 'scope': 'finance', 'expires_at': '2099-01-01T00:00:00Z', 'max_amount': {'USD': 500}}""");
     }
 
+    /** At the first gateway, whose profile says so. */
+    private void captureOnce() {
+        put("checkouts/one-capture?wait=5", TWO_LEGS.formatted("tok", ""));
+        put("checkouts/one-capture/refunds/r?wait=5", "{'seller': 'kim', 'amount': 100}");
+        String capture = operationAt(world.gateway(), "one-capture", OperationType.CAPTURE, 4000);
+        world.gateway().control("POST", "/sim/chargebacks", "{\"operation\": \"" + capture + "\", \"amount\": 780}");
+        put("checkouts/half-decided?wait=5&until=authorized", TWO_LEGS.formatted("tok", "'capture': 'manual',"));
+        require(world, "POST", "checkouts/half-decided/legs/jo/capture", "");
+        Instant retryUntil = Instant.ofEpochMilli(Timeline.EPOCH_MS).plusSeconds(1800);
+        put("checkouts/second-card?wait=5", TWO_LEGS.formatted("tok_decline", "'retry_until': '" + retryUntil + "',"));
+        put("checkouts/second-card/attempts/2?wait=5", "{'payment_methods': [{'gateway': 'b', 'token': 'tok'}]}");
+    }
+
+    private void reserveAndWriteOff() {
+        put("sellers/ivy/settings", "{'reserve': {'bps': 1000, 'hold_s': 3600}, 'payout_group': 'weekly'}");
+        put("sellers/ivy/destination", "{'account': 'acct_ivy'}");
+        put("checkouts/reserved?wait=5", RESERVED);
+        put("sellers/lee/adjustments/a", """
+                {'debit': 'seller:lee:payable', 'credit': 'platform:adjustments', 'currency': 'USD', 'amount': 70, 'reason': 'damage'}""");
+        put("sellers/lee/write-offs/w", "{'currency': 'USD', 'amount': 20, 'reason': 'small'}");
+    }
+
+    /** The first is approved, and the second still waits. */
+    private void askApprovals() {
+        String clerk = require(world, "POST", "keys", """
+                {'name': 'clerk', 'scope': 'adjustments', 'daily_amount': {'USD': 1000}, 'approval_above': {'USD': 600}}""").text("key");
+        require(world, "POST", "approvals/" + askApproval(clerk, "granted") + "/approve", "");
+        askApproval(clerk, "waiting");
+    }
+
+    private String askApproval(String key, String id) {
+        world.time().passMs(2000);
+        List<Reply> replies = new ArrayList<>();
+        String credit = """
+                {"debit": "platform:adjustments", "credit": "seller:max:payable", "currency": "USD", "amount": 700, "reason": "a bonus"}""";
+        world.client().callWithKey(key, world.anyMachine(), "PUT", "/v1/sellers/max/adjustments/" + id, credit, replies::add);
+        world.time().passUntil(() -> !replies.isEmpty(), 10_000);
+        assertThat(replies).map(reply -> reply.text("code")).containsExactly("awaiting_approval");
+        return replies.getFirst().text("approval");
+    }
+
     private Disk backUp() {
         Copier copier = new Copier(world);
         copier.start();
@@ -186,7 +261,7 @@ final class ClusterRecording {
         Disk backup = copier.write(copy);
         Encoder manifest = new Encoder();
         copy.manifest().write(manifest);
-        Format.BACKUP.write(backup, "manifest", manifest);
+        Format.BACKUP.write(backup, "manifest", FeatureLevel.V0_7, manifest);
         return backup;
     }
 

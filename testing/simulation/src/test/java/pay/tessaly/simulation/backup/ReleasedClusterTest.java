@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -34,6 +35,9 @@ import tools.jackson.databind.json.JsonMapper;
 class ReleasedClusterTest {
     private static final Path RELEASES = Path.of("src/test/resources/clusters");
 
+    /** A file is named by where it starts, and a history's header has 14 bytes. */
+    private static final String FIRST_SEGMENT = "14-";
+
     private final World world = newWorld(2);
 
     private static World newWorld(long seed) {
@@ -46,6 +50,29 @@ class ReleasedClusterTest {
         return StoredFiles.releasesIn(RELEASES);
     }
 
+    static List<Path> before07() throws IOException {
+        return releases().stream().filter(release -> !isSince07(release)).toList();
+    }
+
+    static List<Path> since07() throws IOException {
+        return releases().stream().filter(ReleasedClusterTest::isSince07).toList();
+    }
+
+    private static boolean isSince07(Path release) {
+        return !Set.of("0.5.0.zip", "0.6.0.zip").contains(release.getFileName().toString());
+    }
+
+    @ParameterizedTest
+    @MethodSource("since07")
+    void hasBothSealedAndEvictedHistoryIn(Path release) throws IOException {
+        StoredFiles stored = StoredFiles.read(release);
+
+        assertThat(stored.in("n0/shards/1/segments")).isNotEmpty();
+        assertThat(stored.in("n0/shards/1/outlines").keySet()).anyMatch(name -> name.startsWith(FIRST_SEGMENT));
+        assertThat(stored.in("n0/shards/1/segments").keySet()).noneMatch(name -> name.startsWith(FIRST_SEGMENT));
+        assertThat(stored.in("backup/shards/1/segments").keySet()).anyMatch(name -> name.startsWith(FIRST_SEGMENT));
+    }
+
     @ParameterizedTest
     @MethodSource("releases")
     void startsOnTheDataFoldersOf(Path release) throws IOException {
@@ -56,12 +83,12 @@ class ReleasedClusterTest {
         assertSameAnswers(stored);
         assertKeysAndEvictionAreKept();
         assertThat(world.store().rangesRead()).isPositive();
-        assertGoesOn();
+        assertGoesOn(release);
     }
 
     /** Each node loses its power again and again, at a drawn step of its disk, until its last outline has the new form. */
     @ParameterizedTest
-    @MethodSource("releases")
+    @MethodSource("before07")
     void convertsThroughPowerCutsTheOutlinesOf(Path release) throws IOException {
         StoredFiles stored = open(release);
         world.store().objects().putAll(stored.in("archive"));
@@ -88,7 +115,7 @@ class ReleasedClusterTest {
         assertThat(cuts).isGreaterThan(2);
         assertThat(world.time().passUntil(world::isReady, 60_000)).isTrue();
         assertSameAnswers(stored);
-        assertGoesOn();
+        assertGoesOn(release);
     }
 
     private static Map<String, byte[]> outlinesOf(Machine machine) {
@@ -114,13 +141,14 @@ class ReleasedClusterTest {
 
         assertSameAnswers(stored);
         assertKeysAndEvictionAreKept();
-        // Without a second store, the restore puts all history back on the disks.
-        assertThat(world.store().rangesRead() > 0).isEqualTo(archive().has("spare_url"));
-        assertGoesOn();
+        // Without a second store, or with room in the budget, the restore puts all history back on the disks.
+        assertThat(world.store().rangesRead() > 0)
+                .isEqualTo(archive().has("spare_url") && archive().path("keep_local_bytes").asLong() == 0);
+        assertGoesOn(release);
     }
 
     @ParameterizedTest
-    @MethodSource("releases")
+    @MethodSource("before07")
     void butAsksWhetherItIsOfASnapshot(Path release) throws IOException {
         world.store().objects().putAll(open(release).in("archive"));
         var operator = new ArchiveOperator(world);
@@ -142,7 +170,7 @@ class ReleasedClusterTest {
         steps.nameGateways("gateway-1", "b");
         steps.resume("{}");
         call("POST", "checkouts/cardless/confirm", "");
-        assertGoesOn();
+        assertGoesOn(release);
     }
 
     @Test
@@ -165,11 +193,11 @@ class ReleasedClusterTest {
         assertThat(answers.valueStream().flatMap(answer -> {
                     String path = answer.path("path").asString();
                     JsonNode now = world.client().get(path);
-                    // The restore's own steps are new events, which fall among the other shards' old ones.
+                    // The backup's and the restore's own steps are new events, which fall among the other shards' old ones.
                     now.path("events")
                             .asArrayOpt()
                             .ifPresent(events -> events.removeIf(event ->
-                                    event.at("/data/record/type").asString("").startsWith("restore.")));
+                                    event.at("/data/record/type").asString("").matches("(backup|restore)\\..*")));
                     return differences(path + ' ', answer.path("body"), now);
                 }))
                 .isEmpty();
@@ -213,7 +241,7 @@ class ReleasedClusterTest {
         return world.client().get("/v1/cluster/archive");
     }
 
-    private void assertGoesOn() {
+    private void assertGoesOn(Path release) {
         assertThat(call("PUT", "checkouts/evicted-cart", ClusterRecording.CART).text("status"))
                 .isEqualTo("completed");
         assertThat(call("POST", "checkouts/cardless/legs/hal/capture?wait=5", "")
@@ -223,14 +251,29 @@ class ReleasedClusterTest {
         call("POST", "checkouts/evicted-cart/legs/flo/release", "");
 
         assertThat(Stream.of("hal", "gus", "flo"))
-                .map(seller -> call("GET", "accounts/seller:" + seller + ":payable?currency=USD", "")
-                        .number("balance"))
+                .map(seller -> balance("seller:" + seller + ":payable"))
                 .containsExactly(200L, 250L, 700L);
         assertThat(world.gateways()).allMatch(gateway -> gateway.operations().isEmpty());
         assertThat(call("PUT", "checkouts/new?wait=5", ClusterRecording.CART))
                 .extracting(reply -> reply.text("status"), reply -> reply.text("gateway"))
                 .containsExactly("completed", "b");
+        if (isSince07(release)) {
+            assertReserveAndApprovalGoOn();
+        }
         assertThat(new RestoreSteps(world).verify()).isEqualTo("passed");
+    }
+
+    private void assertReserveAndApprovalGoOn() {
+        call("PUT", "checkouts/reserved-again?wait=5", ClusterRecording.RESERVED);
+        assertThat(balance("seller:ivy:reserve")).isEqualTo(2 * 200);
+
+        String waiting = world.client().get("/v1/approvals").at("/approvals/0/id").asString();
+        assertThat(call("POST", "approvals/" + waiting + "/approve", "").text("status")).isEqualTo("completed");
+        assertThat(balance("seller:max:payable")).isEqualTo(2 * 700);
+    }
+
+    private long balance(String account) {
+        return call("GET", "accounts/" + account + "?currency=USD", "").number("balance");
     }
 
     private Reply call(String method, String path, String json) {
