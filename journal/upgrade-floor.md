@@ -39,3 +39,29 @@ A child that was still filling when a cluster of 0.3 stopped takes its parent's 
 The black-box `upgrade` scenario ran from real builds of 0.4.0, 0.3.0 and 0.2.2, once each, on CPUs that other builds and tests were using. No promise was broken. Each run still failed its last step,
 since the load left out 17%, 12% and 6% of its shoppers.
 On eight idle CPUs, the runs from 0.4.0 and from 0.2.2 then passed whole. The one from 0.3.0 wasn't repeated.
+
+# The floor at 0.6
+
+## The problem
+
+Three releases could be peers of 0.7, and each mixture needed its own tests. Nodes of 0.4 also [overran a small gateway](bugs/nodes-overrun-gateway-before-upgrade.md), which no later build could mend.
+
+## What changed
+
+`FLOOR` is V0_6, so 0.4 and 0.5 now upgrade as 0.2 does: all nodes stop. A node of 0.6.0 is turned away too while its cluster is below that level, and each of the two refusals names its cause.
+
+| Kind of gate | What became of it | Why |
+| --- | --- | --- |
+| It only shaped a message, or refused a query, for a peer of 0.4 or 0.5 | Deleted | Such a peer never gets a packet, and a shard below the floor answers nothing |
+| It is in `apply`, an image or a file's form | Kept | Old logs replay at their own level |
+| It shapes a command or setting that is stored | Kept | The simulation makes old data by playing an old level, and would otherwise store what no release did |
+| It is in elections and claims | Kept | The directory must elect a leader at the old level before the level can rise |
+| It reads a form that a node of 0.6.0 sends before it has heard of V0_6 | Kept | That node is a peer from the first of the two commits on |
+
+The outbox is still posted before the rise only below V0_4. A shard of 0.4 or 0.5 never showed a checkout early, and needn't wait for the ledger.
+
+## Wrong guesses
+
+- A review had put the gain at 1,500 lines. That assumed that old folders needn't open. They must, and the product lost under 100 lines.
+- We expected the raised floor to find faults in the stop from 0.4. It found none there, but [one in the rolling upgrade from 0.6](bugs/restarted-replica-differs-after-upgrade.md), because most suites had never started at that level.
+- Two of three nodes don't serve by themselves after the stop, as after any full stop. They need `cluster start-without`, and the guide now says so.

@@ -186,7 +186,10 @@ final class ClusterRecording {
     /** @param lateFact its path at the simulated gateway */
     private void befall(String lateFact, String checkout, OperationType type, long amount) {
         CardGateway gateway = world.gateways().getLast();
-        gateway.control("POST", "/sim/" + lateFact, "{\"operation\": \"" + operationAt(gateway, checkout, type, amount) + "\"}");
+        gateway.control(
+                "POST",
+                "/sim/" + lateFact,
+                "{\"operation\": \"" + operationAt(gateway, checkout, type, amount) + "\"}");
         world.time().passMs(5000);
     }
 
@@ -247,7 +250,8 @@ final class ClusterRecording {
         List<Reply> replies = new ArrayList<>();
         String credit = """
                 {"debit": "platform:adjustments", "credit": "seller:max:payable", "currency": "USD", "amount": 700, "reason": "a bonus"}""";
-        world.client().callWithKey(key, world.anyMachine(), "PUT", "/v1/sellers/max/adjustments/" + id, credit, replies::add);
+        world.client()
+                .callWithKey(key, world.anyMachine(), "PUT", "/v1/sellers/max/adjustments/" + id, credit, replies::add);
         world.time().passUntil(() -> !replies.isEmpty(), 10_000);
         assertThat(replies).map(reply -> reply.text("code")).containsExactly("awaiting_approval");
         return replies.getFirst().text("approval");

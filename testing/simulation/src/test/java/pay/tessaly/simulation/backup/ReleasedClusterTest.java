@@ -143,7 +143,8 @@ class ReleasedClusterTest {
         assertKeysAndEvictionAreKept();
         // Without a second store, or with room in the budget, the restore puts all history back on the disks.
         assertThat(world.store().rangesRead() > 0)
-                .isEqualTo(archive().has("spare_url") && archive().path("keep_local_bytes").asLong() == 0);
+                .isEqualTo(archive().has("spare_url")
+                        && archive().path("keep_local_bytes").asLong() == 0);
         assertGoesOn(release);
     }
 
@@ -193,7 +194,8 @@ class ReleasedClusterTest {
         assertThat(answers.valueStream().flatMap(answer -> {
                     String path = answer.path("path").asString();
                     JsonNode now = world.client().get(path);
-                    // The backup's and the restore's own steps are new events, which fall among the other shards' old ones.
+                    // The backup's and the restore's own steps are new events, which fall among the other shards' old
+                    // ones.
                     now.path("events")
                             .asArrayOpt()
                             .ifPresent(events -> events.removeIf(event ->
@@ -267,8 +269,10 @@ class ReleasedClusterTest {
         call("PUT", "checkouts/reserved-again?wait=5", ClusterRecording.RESERVED);
         assertThat(balance("seller:ivy:reserve")).isEqualTo(2 * 200);
 
-        String waiting = world.client().get("/v1/approvals").at("/approvals/0/id").asString();
-        assertThat(call("POST", "approvals/" + waiting + "/approve", "").text("status")).isEqualTo("completed");
+        String waiting =
+                world.client().get("/v1/approvals").at("/approvals/0/id").asString();
+        assertThat(call("POST", "approvals/" + waiting + "/approve", "").text("status"))
+                .isEqualTo("completed");
         assertThat(balance("seller:max:payable")).isEqualTo(2 * 700);
     }
 
