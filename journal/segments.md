@@ -141,7 +141,9 @@ A replica now computes the id itself, and the command fetches only what is new. 
 | The same with six streams, and not three | 9.8 | 28 |
 | On 16 cores that the nodes shared, with three streams and with six | 8.7; 9.3 | 32; 41 |
 
-What is left is mostly CPU: the command compresses 1.1 GB that the nodes haven't, and hashes all 3 GB. More streams gained too little to take more from the nodes.
+Once the nodes had sealed nearly all, and two splits had added to it, 1,041 MB were new. That took 8.0, 9.2 and 8.3 s, or **at most 130 MB a second,** so the aim is missed there too. Those runs weren't profiled.
+
+With unsealed history, what is left is mostly CPU: the command compresses 1.1 GB that the nodes haven't, and hashes all 3 GB. More streams gained too little to take more from the nodes.
 We also weighed comparing only the last segment that both backups share. That needs no new call, but it infers the rest, and after a forced loss that position may lie inside a record.
 
 ## A cold page of the index
