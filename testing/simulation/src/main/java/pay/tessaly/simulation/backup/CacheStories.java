@@ -213,13 +213,13 @@ public final class CacheStories implements Scenario {
         orders.useAll();
     }
 
+    /** A later refund would mostly come after the peer's next checkpoint too, and so be in another run. */
     private void sellAndRefundLater(String prefix) {
-        int lag = 10;
         for (int number = 0; number < 60; number++) {
             orders.hold(prefix + number);
             orders.capture(prefix + number);
-            if (number >= lag) {
-                orders.askRefund(prefix + (number - lag));
+            if (number > 0) {
+                orders.askRefund(prefix + (number - 1));
             }
         }
     }

@@ -302,6 +302,8 @@ public final class EvictionStories implements Scenario {
         evict();
         Runnable makeRoom = world.storeAt(MemoryStore.OTHER_URL).refuseWrites(name -> name.contains("/history/"));
         client.await("PUT", Enabling.PATH, "{\"url\": \"" + MemoryStore.OTHER_URL + "\", \"replace\": true}");
+        // The second copies would hide a node that has forgotten the old store.
+        store.objects().keySet().removeIf(name -> name.contains("/spare/"));
         orders.useAll();
         makeRoom.run();
         awaitState("on");

@@ -31,6 +31,7 @@ public final class RestartBesideDeadGateway implements Scenario {
     public RestartBesideDeadGateway(World world) {
         this.world = world;
         time = world.time();
+        time.keepSyncsApart();
         down = time.any(List.of(1, 2));
         up = 3 - down;
     }
