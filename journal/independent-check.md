@@ -243,6 +243,59 @@ A model that had written none of the product played an operator on three real no
 The change by which a new leader offers a lagging follower all its uncommitted entries (04004742) was read too. That append starts at an applied entry and
 commits nothing beyond it, so Raft's own check of the previous entry keeps it safe.
 
+## The release check of 0.7.0
+
+This was a model-run test, by a model that had written none of the product. It listed the promises of the brief and the manual, and recorded every request, answer and gateway operation of six
+clusters under faults. Rules written from the manual then judged each record. The tools aren't in this repository. They shared 16 cores with other work, at a load average of 55 to 185, so no time here is a measurement.
+
+| Record | Load | Faults, in turn for about two minutes |
+| --- | --- | --- |
+| Brownout, five nodes | Every kind of request of 0.6, at two gateways, one of which closes keys | 30% of gateway calls fail. Kills, freezes, cuts, a split and a crash of all nodes |
+| Archive | The same, with no closing of keys | Outages of the store and a gateway, a take-over, a wipe and a backup |
+| Features | One capture beside a gateway with many, another card from racing tabs, shared disputes, allowances, approvals, reserves and debts | Kills, cuts, a brownout, a split, a crash of all nodes and a wipe |
+| Stripe | The same at the fake, with an operator who settles stored 500s | The same |
+| Budget, and a trailing archive | The features, beside 3,500 old orders that are being evicted | Wipes, lost indexes, damaged files, outages of both stores, and a take-over or a crash |
+
+The six have about 11,500 checkouts together. The rules cover 138 promises, some only in part. About 160 others, such as those of TLS, limits and the console, were left to other tests.
+
+### What the records found
+
+| Commit | Finding |
+| --- | --- |
+| 801a0d04 | **A replica that took a peer's index lost keys, and halted in its replay.** It could have gone on with a wrong state. [Fixed](bugs/cut-index-loses-rewritten-keys.md). At 04fa76cb, 11 such copies under load did no harm |
+| 2b4ba5cc | Of two records, one failed on a wait of 1 s that took 3 s, and on one order that passed over its first gateway while the nodes were probing that. We put both down to the machine's load, but didn't prove it |
+| 9e770f1b | Four of 1,628 refunds stayed open for an operator. A chargeback had overtaken each while it was in doubt, at a gateway that closes no keys. That is [by design](no-new-keys.md), but the manual didn't say so |
+| 9e770f1b | After all nodes had crashed in the brownout, shards refused writes for about 26 s more, while they compared their data with the feeds. Two nodes were restarted again in that time |
+| ade1dad8 | Nothing broke in 11,788 checkouts. Five payments were left to an operator, as the rules allow |
+
+The rules changed after these failures. They now excuse such a refund if it is listed in time and moved no money, and those refusals for 45 s after such a crash. Three false alarms were mended too:
+a run's `returned` grows after its end, a draw on pending funds comes before its refund, and a currency with no daily amount always needs approval.
+
+The records missed [the lost void of a second card](bugs/second-cards-void-is-never-sent-again.md), which struck one order in 6,000 at Stripe's fake. A record has about a thousand.
+
+**Whether the rules can fail.** Each spoiled copy of a record must break the rule that it names. The rules for the new features caught 33 of 33. The older rules caught 77 of 88 in one record.
+That record had no case for ten, and one was missed, since its rule needs 200 writes in a store's outage.
+
+### Single tries
+
+| Tried on real processes | Result |
+| --- | --- |
+| An authorization's second key gets no answer after the first was outwaited (9d9fb3dd) | It was sent again after 5.1 s. Eight orders each paid once, in 40 s |
+| A replica loses its oldest, a middle and its newest segment (d70bc3fd) | Each came back as one file, equal to its peer's |
+| A run needs the last cent of two gateways, with nodes 100 ms apart (f7e8877e) | Four runs paid all 301 sellers in 7 to 12 s, two of them through a kill |
+| A webhook hangs for 45 s, and then answers in 2.3 s (8defbec2) | Retries resumed within 15 s. It had all 800 events after 51 s with 12 shards, but after 77 and 80 s with three |
+| A backup's restore loses one capture, another card, a shared dispute and a person's payout | Nothing moved twice, the balances came back, the dispute opened `shares_in_doubt`, and the key needed approval |
+| A shipped leg waits for another through a crash, with holds of 60 s | It was captured after 45 s. A cron schedule in Kathmandu ran once |
+| Nodes warn of damage in the spare store after a take-over, as was once seen | It didn't show in six take-overs with a spare, none of which was watched for more than two minutes |
+
+### The reproducers of earlier bugs
+
+Of 261 scripts, 260 passed, on commits from 801a0d04 to 935f5c52. The other needs eight idle cores, and its own process ran out of memory. One more couldn't reach its rate at first, and passed at a lower load.
+Twenty ran as adapted copies. Most give `promote` or `keep-local` their new flags, or stop all nodes to upgrade from before 0.6.
+
+At 500 a second, `smoke`, `brownout`, `faults` and `faults-short` kept every promise and limit. The drill `gateway-swap` ended twice with no audit, since a command got no answer in time.
+This check had no CPUs for the other workloads.
+
 ## Runs
 
 The machine had 32 cores and was shared; the check had 16 of them at most, and 8 in runs 11 to 17. In runs 18 to 26 it had all 32 to itself,
