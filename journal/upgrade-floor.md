@@ -65,3 +65,34 @@ The outbox is still posted before the rise only below V0_4. A shard of 0.4 or 0.
 - A review had put the gain at 1,500 lines. That assumed that old folders needn't open. They must, and the product lost under 100 lines.
 - We expected the raised floor to find faults in the stop from 0.4. It found none there, but [one in the rolling upgrade from 0.6](bugs/restarted-replica-differs-after-upgrade.md), because most suites had never started at that level.
 - Two of three nodes don't serve by themselves after the stop, as after any full stop. They need `cluster start-without`, and the guide now says so.
+- The planted bug `early-below-the-level` sent early votes to nodes of 0.4. No such peer is left to be harmed, none of 24 seeds found it, and it is deleted.
+
+## Measured on real processes
+
+`scripts/upgrade-drill.sh` founds a cluster with a released build and two gateways, and plays `marketplace.json` with its faulty gateway. Before 0.5 the orders are plain ones, and there is no archive or
+eviction. `roll` upgrades one node, rolls it back, and kills and pauses old and new nodes in the mixed cluster. Both ways then kill two nodes, pause one and kill all, just after the level has risen.
+A run passes if the audit finds no broken promise, `verify` and `reconcile` pass, and 1,000 orders from before are read and some refunded. With an archive, all disks are then deleted, and the restored cluster must have the same trial balance.
+
+| From | Way | Archive | Checkouts offered | Reads of evicted history | Result |
+| --- | --- | --- | --- | --- | --- |
+| 0.6.0 | roll | synchronous | 7,580 | 220 | Passed |
+| 0.6.0 | roll | trailing | 10,720 | 854 | Passed |
+| 0.5.0 | stop-all | synchronous | 2,961 | 78 | Passed |
+| 0.4.0 | stop-all | none | 2,961 | | Passed |
+| 0.3.0 | stop-all | none | 2,961 | | Passed |
+| 0.2.2 | stop-all | none | 2,961 | | Passed |
+
+- The rate was only 20 to 40 a second, since other work kept 60 to 150 threads waiting for the 16 CPUs. The runs show that nothing is lost, and say nothing of latency.
+- The rolling runs' verdict is `PARTIAL`, because the drill refunds 100 old orders during the sale, which the load tool can't vouch for.
+- In the second run, two nodes had converted 26 of their 28 outlines and the third none when all were killed. Cuts at single disk steps are left to `ReleasedClusterTest`.
+- No run lasted until the old operations had all been read again, so `reconcile` said that late failures weren't covered yet.
+
+Six earlier runs didn't reach their end:
+
+| Runs | What happened |
+| --- | --- |
+| 1 | The fill at 1,200 a second overwhelmed the starved nodes of 0.6.0. It now uses few large orders |
+| 1 | We stopped it, since the restarts took so long that the sale ended first |
+| 1 | The last node wasn't ready within two minutes. It was copying shards one by one, on threads at nice 15, which get almost nothing on such a machine. The later runs have fewer shards and wait longer |
+| 2 | `archive keep-local` ended with an unknown outcome, after each try had taken over 5 s. The drill now repeats it, as the command says, and after the sale |
+| 1 | The audit's `protocol` promise broke, because the workload sent 0.2.2 fields that it never had |

@@ -6,7 +6,6 @@ plant inherited-calls-at-once elections:17 replica/ProposalBatcher ' && earlierL
 plant every-checkout-is-own elections:17 gateway/CallDispatcher 'ownCheckouts.contains(call.ref().owner())' true
 plant vote-hides-lease close-calls:4 raft/Voting 'leases.onEarlyVote(vote.leaseLeftMs());' ''
 plant lease-never-counted close-calls:4 raft/Voting 'leases.onVoting();' ''
-plant early-below-the-level upgrade replica/Voter 'featureLevel().atLeast(FeatureLevel.V0_5)' 'featureLevel().atLeast(FeatureLevel.V0_2)'
 
 # Noticing a failure soon, and without a storm.
 plant closing-ignored failover:12 raft/Consensus 'watch.onConnectionClosed();' ''

@@ -10,7 +10,7 @@ plant section-not-saved parts:1 part/Sections 'for (Part part : existingAt(level
 # State that a split or an upgrade drops.
 plant watches-not-taken parts:1 checkout/Handover 'shard.watchedHolds().addAll(in.list(Decoder::text));' 'in.list(Decoder::text);'
 plant keys-not-given parts:3 checkout/Handover 'write(given::contains, out);' 'write(_ -> false, out);'
-plant keys-not-given-at-0.4 parts-0.4 split/SplitState 'level() == FeatureLevel.V0_4' false
+plant keys-not-given-at-0.4 parts-0.4:9 split/SplitState 'level() == FeatureLevel.V0_4' false
 plant parent-drops-its-own parts:1 checkout/Handover 'watched.forEach(shard.watchedHolds()::remove);' 'shard.watchedHolds().clear();'
 plant record-not-copied parts:1 split/SplitState 'history.append(record.kind(), record.key(), value::copyRest);' \
   'history.append(record.kind(), record.kind() == Stored.ENDED_LEG ? "" : record.key(), value::copyRest);'
