@@ -12,16 +12,16 @@ plant vote-not-spent close-calls:2 raft/LogAdapter '.setVotedFor(self)' ''
 # Quorum marks, a rule at a time.
 plant out-without-leaving absences replica/QuorumKeeper 'QuorumMark.Stage.LEAVING' 'QuorumMark.Stage.OUT'
 plant leaving-excuses absences store/QuorumMark ' && absence.stage == Stage.OUT' ''
-plant out-acks-count absences raft/Replication 'if (!member.counts(from)) {' 'if (false) {' '!member.counts(to)' false
+plant out-acks-count absences:15 raft/Replication 'if (!member.counts(from)) {' 'if (false) {' '!member.counts(to)' false
 plant out-vote-counts absences raft/Voting ' && owner.counts(voter)' ''
 plant out-stands absences raft/Voting 'owner.counts(member.replicaId()) && ' ''
-plant own-disk-excuses absences replica/RestartRule 'return isOut(peer) &&' 'return own.mark().saysOut(peer) || isOut(peer) &&' \
+plant own-disk-excuses absences:11 replica/RestartRule 'return isOut(peer) &&' 'return own.mark().saysOut(peer) || isOut(peer) &&' \
   'report.mark().saysOut(peer)' '(report.mark().saysOut(peer) || own.mark().saysOut(peer))' '(isOut(replicaId) && furthestMark().saysOut(replicaId))' 'isOut(replicaId)'
 plant in-without-returning absences store/QuorumMark 'with(absence.at(Stage.RETURNING))' 'without(absence.replicaId)'
-plant new-host-unchecked absences replica/RestartRule 'return move.isOwn()' 'return false'
-plant witness-out absences replica/ReplicaHandoff '!handoffState.mark().excludes(each)' true
+plant new-host-unchecked absences:19 replica/RestartRule 'return move.isOwn()' 'return false'
+plant witness-out absences:13 replica/ReplicaHandoff '!handoffState.mark().excludes(each)' true
 plant old-host-out absences:10 replica/Export '!store.log().mark().excludes(replicaId)' true
-plant out-never-excuses dead-peer replica/RestartRule 'report.mark().saysOut(peer)' false
+plant out-never-excuses dead-peer:24 replica/RestartRule 'report.mark().saysOut(peer)' false
 plant copy-forgets-mark dead-peer store/Checkpoint 'checkpoint.log.appliedMark = QuorumMark.read(in);' ''
 plant stop-unprepared dead-peer:6 replica/Departure '!released.contains(replica.shard())' false
 
@@ -43,7 +43,7 @@ for five in '' five-; do
 done
 
 # Regaining a leader, and ending an overload.
-plant fixed-election-timeout slow-disks raft/Tasks 'task instanceof LeaderElectionTimeoutTask' false
+plant fixed-election-timeout slow-disks:1 raft/Tasks 'task instanceof LeaderElectionTimeoutTask' false
 plant impatient-leader slow-disks:7 raft/Patience 'tookMs > SLOW_ELECTION_MS' false
 plant retry-storm overload:1 route/Circuit 'return open;' 'return false;' 'return (call.type ==' 'return true || (call.type =='
 plant votes-behind-requests overload:1 route/Inbox 'spentMs < SLICE_MS' true

@@ -13,8 +13,8 @@ plant long-jump-followed wrong-clocks:1 health/ClusterClock '(!isLarge(toOffsetM
 plant cold-start-believes-clocks wrong-clocks:5 health/ClusterClock 'take.accept(witnesses.atStart(agreed))' 'take.accept(agreed)'
 plant minority-guesses-soon wrong-clocks health/ClusterClock 'waitedMs >= patienceMs(poll)' 'waitedMs >= 1500'
 plant minority-needs-no-witness wrong-clocks:11 health/ClusterClock 'this::guessIfWitnessed' 'this::guess'
-plant only-sample-polled wrong-clocks directory/ClockPoller '!clock.isInDoubt()' true
-plant laggards-ignored divided-decisions api/Exchange '!laggards.isEmpty()' false
+plant only-sample-polled wrong-clocks:49 directory/ClockPoller '!clock.isInDoubt()' true
+plant laggards-ignored divided-decisions:1 api/Exchange '!laggards.isEmpty()' false
 plant old-samples-ignored divided-decisions:1 directory/SettingsReach 'laggards.retainAll(names);' 'laggards.clear();'
 plant removed-node-rejoins removed-nodes:1 directory/Supervisor '!heartbeat.mayJoin()' false
 plant removed-folder-rejoins removed-nodes:1 directory/Tenure 'disk.read(FILE) != null' false

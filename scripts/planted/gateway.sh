@@ -4,7 +4,7 @@
 plant admit-every-capture capture-burst:1 admission/ShardAdmission \
   'capture(hold, gateway, calls, hold.order().timeoutS() * 1000L)' null
 plant run-takes-all payout-run:1 admission/ShardAdmission 'GatewayBudget.takeSpare(gateways, work, wanted, loop.nowMs())' wanted
-plant fixed-timeout slow-gateway gateway/CallTimeouts 'MAX_MS = 20_000' 'MAX_MS = 5000' 'LONGEST_MS = 30_000' 'LONGEST_MS = 5000'
+plant fixed-timeout slow-gateway:3 gateway/CallTimeouts 'MAX_MS = 20_000' 'MAX_MS = 5000' 'LONGEST_MS = 30_000' 'LONGEST_MS = 5000'
 plant strays-are-a-limit stray-refusals:1 admission/RateController 'wasVain ? vainCuts + 1 : 0' 0
 plant poll-without-end pending-payouts:1 gateway/PollSchedule 'pendingAnswers <= PROMPT_POLLS' true 'ageMs / 2' 0L
 plant no-fsync faults:1 store/Segments 'file.sync();' ''
@@ -12,14 +12,14 @@ plant no-fence faults:4 gateway/InFlightCall '!dispatcher.mayMake(this)' false
 plant new-key-on-retry faults:2 gateway/HttpGateway 'References.key(' '++sent + References.key(' \
   'private final References references;' 'private final References references; private int sent;' \
   'private static String keyOf(' 'private String keyOf('
-plant no-outbox-dedup faults ledger/Ledger 'number == mark + 1' true
+plant no-outbox-dedup faults:14 ledger/Ledger 'number == mark + 1' true
 plant no-restart-rule faults:1 replica/RestartGuard 'private @Nullable LogPosition floor;' 'private LogPosition floor = LogPosition.EMPTY;'
 
 # The console.
 plant call-not-driven console:3 gateway/CallDispatcher 'calls.add(inFlightCall' 'if (!inFlightCall.isOver()) calls.add(inFlightCall'
 
 # Storage, reads and the gateway's keys.
-plant ack-before-fsync faults store/ShardLog 'held.isEmpty() && wal.isDurable(writtenUpTo)' true \
+plant ack-before-fsync faults:99 store/ShardLog 'held.isEmpty() && wal.isDurable(writtenUpTo)' true \
   'return wal.isDurable(walPosition);' 'return true;' 'return wal.isDurable(standingUpTo);' 'return true;'
 plant history-not-synced faults:5 store/ShardStore 'file().sync();' ''
 plant unconfirmed-reads stale-leader:1 replica/ProposalBatcher 'reads.add(new Read(query, gate.forRead(reply)));' 'leaderRole.read(query, reply);'
@@ -28,18 +28,18 @@ plant replay-forgotten-key broken-bounds gateway/CallSafety 'case LookingUp _, G
 plant never-give-up rejections:1 gateway/HttpGateway 'yield GatewayResult.Nothing.REJECTED' 'yield GatewayResult.Nothing.NO_ANSWER'
 plant give-up-unproved rejections:1 gateway/CallSafety 'use.lastSentMs() + profile.inFlightMs() + lagMs()' 'use.lastSentMs()'
 plant adopt-any-amount rejections:1 gateway/HttpAnswers 'Fingerprint.SHARED.of(operation) == fingerprint' true
-plant refuse-when-unsure faults route/Router 'call.undecided > 0' false
+plant refuse-when-unsure faults:34 route/Router 'call.undecided > 0' false
 plant not-found-when-unsure overtaken-cancel:1 route/Router 'call.undecided > 1' false
 
 # A gateway that breaks its word.
 plant trust-any-500 broken-bounds gateway/HttpGateway 'HttpAnswers.isGatewaysOwnError(response.body())' true
-plant believe-any-answer broken-bounds gateway/HttpAnswers 'fingerprint.of(operation) == expected ?' 'true ?'
-plant new-key-unclosed faults gateway/CallSafety 'return !canPayTwice;' 'return true;'
+plant believe-any-answer broken-bounds:12 gateway/HttpAnswers 'fingerprint.of(operation) == expected ?' 'true ?'
+plant new-key-unclosed faults:89 gateway/CallSafety 'return !canPayTwice;' 'return true;'
 plant expired-key-sent expired-keys:1 gateway/CallSafety 'canPayTwice && isInDoubt' false
 plant trust-key-ttl broken-bounds gateway/CallSafety 'GatewayProfile.TOLERATED_KEY_TTL_MS / 2' 86_400_000
 plant search-for-capture broken-bounds:6 gateway/HttpGateway 'profile().needsSearch(call.ref().kind())' true
 plant keep-spare-hold broken-bounds:3 gateway/HoldSearch '!spare.isEmpty()' false
-plant forget-first-reversal broken-bounds gateway/InFlightCall 'made && made.succeeded()' 'made && false'
+plant forget-first-reversal broken-bounds:19 gateway/InFlightCall 'made && made.succeeded()' 'made && false'
 plant ignore-dropped-keys broken-bounds:3 gateway/CallDispatcher 'inFlightCall.mayHaveRunTwice()' false
 plant prove-again-after-crash crashed-proofs:1 gateway/LongProofs 'saved != null' false
 plant saved-proof-is-done crashed-proofs:1 gateway/LongProofs 'saved.leftMs() - passedMs' 0

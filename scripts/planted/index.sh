@@ -9,4 +9,4 @@ plant index-forgets-before-it-has colliding-ids:22 store/History 'earlier = keys
 plant cold-id-waits-for-ever cold-ids:7 store/PageWaits '>= PATIENCE_MS' '>= Long.MAX_VALUE'
 
 # A peer's index is cut at this replica's checkpoint.
-plant index-keeps-only-newest cache-stories:5 store/RecentKeys 'superseded.addElements(superseded.size(), slots, at, 2);' ''
+plant index-keeps-only-newest cache-stories:21 store/RecentKeys 'superseded.addElements(superseded.size(), slots, at, 2);' ''

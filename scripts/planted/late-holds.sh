@@ -5,4 +5,4 @@
 plant one-later-search late-holds:1 checkout/LaterSearches 'ageMs >= lastAgeMs' 'last != null'
 plant child-forgets-searches late-holds:1 checkout/LaterSearches 'save(key, Search.read(value));' \
   'history.append(kind, key, Search.read(value));'
-plant image-lacks-searches late-holds checkout/LaterSearches 'index.load(section);' 'new DeadlineIndex(history).load(section);'
+plant image-lacks-searches late-holds:3 checkout/LaterSearches 'index.load(section);' 'new DeadlineIndex(history).load(section);'

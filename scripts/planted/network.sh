@@ -11,12 +11,12 @@ plant relay-poses-as-sender dead-relay:1 route/Relay 'owner.recipient.accept(sen
 # A busy reactor's ticks.
 plant no-ticks packets-3:1 route/Tick 'gathering = gathers;' ''
 plant clients-held-after-last-tick tick-faults:1 route/Tick 'serveHttp(gathers)' 'serveHttp(true)'
-plant rounds-left-at-last-tick tick-faults route/Tick 'runAll(rounds);' 'if (goesOn) runAll(rounds);'
+plant rounds-left-at-last-tick tick-faults:3 route/Tick 'runAll(rounds);' 'if (goesOn) runAll(rounds);'
 
 # A node that is cut off from its peers.
 plant cut-off-stays-ready cut-off:1 cluster/Readiness 'view.contacts().isCutOff()' false
 plant cut-off-keeps-clients cut-off:1 route/Router '!view.contacts().isCutOff()' true
 plant cut-off-holds-waits cut-off:1 payments/SagaCall 'contacts().isCutOff() -> show(saga)' 'contacts().isCutOff() -> awaitAgain(saga)'
 plant cut-off-refuses-when-unsure cut-off:2 route/Router 'call.undecided > 0 ?' 'call.undecided > 0 && refusal != CUT_OFF ?'
-plant own-stall-seems-a-cut cut-off directory/CutOffWatch 'OWN_STALL_MS = 100' 'OWN_STALL_MS = 100_000'
-plant dead-peer-seems-a-cut cut-off directory/CutOffWatch 'GossipPeers.majorityOf(peers) - 1L' 'peers.size() - 1L'
+plant own-stall-seems-a-cut cut-off:44 directory/CutOffWatch 'OWN_STALL_MS = 100' 'OWN_STALL_MS = 100_000'
+plant dead-peer-seems-a-cut cut-off:14 directory/CutOffWatch 'GossipPeers.majorityOf(peers) - 1L' 'peers.size() - 1L'

@@ -3,9 +3,9 @@
 
 # Pending funds.
 plant refund-skips-pending pending:1 pending/PendingFunds 'count > 0 &&' 'false &&'
-plant plain-after-chargeback pending pending/SalePages '&& !page.isBarred' ''
+plant plain-after-chargeback pending:4 pending/SalePages '&& !page.isBarred' ''
 plant won-dispute-payable pending:1 pending/PendingFunds 'after.amount() - before.amount()' 0
-plant early-chargeback-missed pending pending/PendingFunds '.plus(earnedBefore(sale))' ''
+plant early-chargeback-missed pending:7 pending/PendingFunds '.plus(earnedBefore(sale))' ''
 plant released-twice pending:1 pending/PendingFunds 'if (!funds.isPending()) {' 'if (false) {'
 plant released-early pending:1 pending/PendingFunds 'plain.takeDue(nowMs,' 'plain.takeDue(nowMs + 500,'
 plant release-times-lost pending:1 pending/DueSales 'deadlines.load(in);' 'DeadlineIndex.inStrictOrder(history).load(in);'

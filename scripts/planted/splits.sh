@@ -2,7 +2,7 @@
 # Sourced by plant-bugs.sh.
 
 # Who owns an id.
-plant split-no-pause split-ambush split/SplitDuty 'stint.endForSplit(child);' ''
+plant split-no-pause split-ambush:36 split/SplitDuty 'stint.endForSplit(child);' ''
 plant split-stale-read split-story:1 leader/CheckoutLeader 'redirect(Subjects.of(query))' 'redirect(null)'
 plant split-stale-write split-story:1 leader/CheckoutLeader 'redirect(Subjects.of(command))' 'redirect(null)'
 plant split-forgets-refunds split-story:1 split/HistoryPiece 'query.slice.contains(id)' 'query.slice.contains(id) && item.kind() != Stored.REFUNDABLE'
@@ -20,7 +20,7 @@ plant split-child-first split-story:1 api/FeedPager 'run.parentsEnd > 0 &&' 'fal
 plant split-child-unnamed split-unheard:1 events/EventFeed 'kin.lastChild() >= knownShards' false
 
 # Reconciliation.
-plant split-rows-to-parent split-books reconcile/SortedRows 'isSplitting ? placement.nextOwner(kind, id) : shard' shard
+plant split-rows-to-parent split-books:3 reconcile/SortedRows 'isSplitting ? placement.nextOwner(kind, id) : shard' shard
 plant split-old-rows-cached split-books:2 reconcile/Reconciler 'readers.values().forEach(FeedReader::forgetPages);' ''
 plant split-matches-again split-books:1 reconcile/WaitingRecords 'positions.firstFrom(scanned)' 0
 

@@ -21,4 +21,4 @@ plant segment-not-salted damaged-segments:1 store/SegmentId 'Frames.salt(digest,
 plant sealed-records-left damaged-segments:1 store/Scrubber 'history.freeIfLeft(sealed);' ''
 plant copied-index-unread colliding-ids store/KeyIndex 'IndexRun run = runs.get(each);' 'IndexRun run = runs.get(each); if (adoptedUpTo >= run.layout().upTo()) continue;' \
   'runs.addAll(adopted);' 'runs.addAll(adopted); adoptedUpTo = coveredUpTo();' 'private volatile boolean isOpen;' 'private volatile boolean isOpen; long adoptedUpTo;'
-plant backup-skips-a-segment restore store/SealedCopy 'Optional.of(() -> copy(next))' 'Optional.of(() -> {})'
+plant backup-skips-a-segment restore:1 store/SealedCopy 'Optional.of(() -> copy(next))' 'Optional.of(() -> {})'

@@ -1,7 +1,7 @@
 # shellcheck shell=bash
 # The archive that nobody waits for: its cuts, and the switch to it.
 plant cut-in-any-order trailing:2 control/Cutting 'plan.order().apply(placement)' 'plan.order().apply(placement).reversed()'
-plant cut-spans-leaders trailing control/Cutting 'first.leadsTo(bookmark)' true
+plant cut-spans-leaders trailing:14 control/Cutting 'first.leadsTo(bookmark)' true
 plant cut-before-its-entries trailing:4 upload/ArchiveGate 'bookmarks.add(applied,' 'bookmarks.add(NO_ENTRY,'
 plant cut-from-its-end trailing:1 control/Cutting 'first.entry(), bookmark.entry()' 'bookmark.entry(), bookmark.entry()'
 plant sweep-a-cuts-bases trailing-stories:7 control/Sweeper 'cuts.add(StoredCut.read(new Decoder(bytes)));' ''

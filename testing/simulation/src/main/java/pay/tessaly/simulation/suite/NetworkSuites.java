@@ -32,7 +32,7 @@ public final class NetworkSuites {
                 traced(),
                 census(3, 1000, 4, 1),
                 census(24, 125, 20, 1),
-                census(48, 125, 20, 0),
+                census(48, 125, 22, 0),
                 census(201, 125, 22, 0),
                 census(1000, 25, 60, 0),
                 failing("dead-relay", FailingRelay.Failure.DEAD),
