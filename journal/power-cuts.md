@@ -14,3 +14,6 @@ One run of 7e278433, on six busy cores, had three cuts of one node and three of 
 Two runs of 0.4, on four busy cores, had seven cuts of one node and five of all between them. They kept every promise, with 83,839 and 87,353 checkouts accepted.
 
 At this rate RocksDB writes no table, so each start rebuilds the indexes.
+
+A build of 0.7 (460e8a8c) passed `RATE=500 scripts/power-cut.sh` on 16 cores that it shared at a load of 37. It had 14 cuts, of which seven struck all nodes, and accepted 99.3% with repeats.
+An earlier build had kept every promise at a load of 110, but failed with 39% accepted.
