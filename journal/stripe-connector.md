@@ -109,7 +109,6 @@ moved once. `QuietStripeTest` repeats that over three days, with the nodes down 
 
 ## What is left
 
-- The runs at 2,000 a second need a machine of their own.
 - Unchecked guesses: that a replayed 500 has its header, and that a refusal of a missing destination is stored.
   `check-stripe` shows the second.
 - A void's reason isn't stored at Stripe, and a void that lost to the capture leaves no trace. A restore that has lost such
@@ -120,10 +119,27 @@ moved once. `QuietStripeTest` repeats that over three days, with the nodes down 
 
 ## At 2,000 a second
 
-Each workload ran once with `--stripe-unlimited --base 2000` at 4f5fc4a0, on six cores and four for the tools, beside another cluster on the same disk. **All three failed, and none is traced.** No promise but these was broken.
+All three workloads first failed with `--stripe-unlimited --base 2000`. No money moved wrongly in any run. We traced five causes.
 
-| Workload | Broken | Missed |
-| --- | --- | --- |
-| `faults.json` | `in_time`: three refunds were still pending | |
-| `marketplace.json` | `in_time` 16 times, and `meaning` 15 times. The first examples were canceled orders that still read `compensating`, one of them with no hold left. `clearing`: reconciliation never came to rest, though its totals matched and it had no break | The last final state took 61 s |
-| `brownout.json` | `clearing`: 18,166 rows were still in flight, with matching totals and no break | The p99 of submits was 525 ms (500), and of reads 650 (250) |
+| Symptom | Cause | Fix | What it gained |
+| --- | --- | --- | --- |
+| Canceled orders stayed `compensating`, and reconciliation never came to rest | [A second card's void was never sent again](bugs/second-cards-void-is-never-sent-again.md) | In the connector and in `CallSafety` | None is left |
+| The brownout missed both p99 limits | The load's operator paged through 20,000 stuck checkouts every two seconds to find the few that needed it. Each page looks at every open call, and that was 55% of a node's samples | The lists take `cause=needs_operator` | The p99 of reads fell from 3,803 ms to 56, on other CPUs |
+| Refunds missed the minute after all nodes restarted, and the brownout's books were late | The log was far behind, since a lost page cost a timeout that doubled | `PageReads` sends a copy once a page takes twice the usual time | In the simulation of `BusyLogTest`, over 200 s, the worst lag fell from 27 s to 13, and in a brownout from 130 s to 56 |
+| The same refunds | After the log's burst, the probes for the feed's end strode ahead of a feed that had nearly stopped | A stride that the feed didn't reach starts again at 0 | The shards answered 1 s after the log had caught up, and before that 5 to 7 s after |
+| Everything, on busy CPUs | The fake's event loops waited for its one lock for 73 of 120 thread-seconds, and the nodes saw an outage | It writes, packs and signs outside the lock | Not measured alone |
+
+The log's sweeps also got 12 lanes in place of 32. They had read 450 pages a second just as the restarted shards resumed.
+That change wasn't measured alone, and has no test of its own.
+
+The refunds are late because of a chain. One that was under way in the crash must be sent again to learn that its key has
+stored a 500. The operator's word then outwaits that copy for 32 s. So the shards must answer within 27 s of the heal, and
+they first compare themselves with the log.
+
+| Tried or weighed | Outcome |
+| --- | --- |
+| Four crowded seconds to a lane | The brownout's worst lag was 60 s with it and 56 without, so it was dropped |
+| Doubling the pauses after four copies, in place of six | 68 s against 60 |
+| Not outwaiting a copy that got the stored error | It would save the 32 s. But an error names no call and may be another's, so one wrong answer could then pay twice. Not built |
+
+Our first guess was that the refunds waited for an operator who never came. The operator had spoken within two seconds.
