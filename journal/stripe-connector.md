@@ -143,3 +143,41 @@ they first compare themselves with the log.
 | Not outwaiting a copy that got the stored error | It would save the 32 s. But an error names no call and may be another's, so one wrong answer could then pay twice. Not built |
 
 Our first guess was that the refunds waited for an operator who never came. The operator had spoken within two seconds.
+
+### The runs
+
+We wanted three passes of three for each workload, and **didn't get them**. These are all the runs at d7bcafe5, the last code.
+
+| Workload | Beside it | Result | All final after |
+| --- | --- | --- | --- |
+| `faults.json` | A brownout | Passed | 49.6 s |
+| `brownout.json`, with lines that print the rate | The other two | Passed. Submit p99 54 ms, read p99 57 ms | 42.3 s |
+| `marketplace.json` | A brownout | Failed: one refund was late | 61.1 s |
+| `marketplace.json` | Nothing | Passed | 59.5 s |
+| `marketplace.json` | Nothing | Failed: two refunds were late | 61.7 s |
+| `marketplace.json` | Nothing | Passed | 55.1 s |
+
+They had 16 CPUs, unpinned, of a host at a load of 35 to 170. A workload needs about ten. We set
+`TPAY_JAVA_OPTS="-Xmx12g -XX:ActiveProcessorCount=4"` and `TPAY_NODE_JAVA_OPTS=-XX:ActiveProcessorCount=2`.
+The two misses fit [the chain above](bugs/stored-error-refund-misses-the-minute.md), but we didn't trace these refunds themselves.
+
+Each workload also passed once with `--stripe --base 10`: the brownout at 53321daa, and the others at d7bcafe5.
+
+These runs came before. `once` held in each that finished. We stopped four more, which had too few CPUs, and one at `--base 10`.
+
+| Workload | Code | CPUs | Result |
+| --- | --- | --- | --- |
+| `faults.json` | 801a0d04 | 8 | Failed: 7 late |
+| `faults.json` | Some fixes | 8 | Failed on the fake's lock: 307 late, `clearing`, 68% accepted |
+| `faults.json` | Some fixes, with print lines | 10 | Passed, in 56.6 s |
+| `faults.json` | All fixes, with print lines | 16, shared | Passed, in 50.0 s |
+| `marketplace.json` | 801a0d04 | 8 | Failed several promises, overloaded |
+| `marketplace.json`, at `--base 300` | For tracing | Shared | Failed |
+| `marketplace.json` | Some fixes | 10 | Failed, with the fake saturated: 158 late |
+| `marketplace.json` | All fixes, with print lines | 16, shared | Passed, in 54.4 s |
+| `brownout.json` | Before the fixes | 8 | Failed: 6,877 late, read p99 3,803 ms |
+| `brownout.json` | All fixes, with print lines | 16, shared | Failed: one refund took 65.3 s, and the cluster stalled |
+
+**That stall is untraced.** From 234 s to about 365 s, the cluster accepted almost nothing, but for a flood about every 37 s.
+The gateway's budget seemed to stay low. It began as the neighbouring run started its audit. It didn't come back in the next
+brownout, in two simulations, or in a shorter run at 400 a second.
