@@ -1,12 +1,8 @@
 package pay.tessaly.daemon.rehearsal;
 
-import static java.util.stream.Collectors.toSet;
-
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Set;
+import java.util.BitSet;
+import pay.tessaly.cluster.io.ProcStat;
 import pay.tessaly.cluster.io.Scheduling;
 import pay.tessaly.node.HeapMeters;
 
@@ -19,13 +15,7 @@ final class SpareRoom {
     /** Other processes that start with the node crowd it for a moment. */
     private static final int MOST_CROWDED_WINDOWS = 4;
 
-    // The layout of /proc/stat.
-    private static final int IDLE_COLUMN = 4;
-    private static final int IO_WAIT_COLUMN = 5;
-    private static final long TICK_NS = 10_000_000;
-
-    private final Set<String> cpus =
-            Scheduling.allowedCpus().stream().mapToObj(cpu -> "cpu" + cpu).collect(toSet());
+    private final BitSet cpus = Scheduling.allowedCpus();
     private final long startNs = System.nanoTime();
     private long windowStartNs = startNs;
     private long leftAtStartNs = leftNs();
@@ -68,15 +58,6 @@ final class SpareRoom {
 
     /** Zero if the kernel doesn't tell. The CPUs then look crowded unless this process fills half of them. */
     private long idleNs() {
-        try {
-            return Files.readAllLines(Path.of("/proc/stat")).stream()
-                    .map(line -> line.split(" ", -1))
-                    .filter(row -> cpus.contains(row[0]))
-                    .mapToLong(
-                            row -> TICK_NS * (Long.parseLong(row[IDLE_COLUMN]) + Long.parseLong(row[IO_WAIT_COLUMN])))
-                    .sum();
-        } catch (IOException _) {
-            return 0;
-        }
+        return 1000 * ProcStat.of(cpus).idleUs();
     }
 }
