@@ -5,7 +5,6 @@
 plant disk-not-timed slow-node:8 health/DiskProbe 'writes.add(lastMs);' '' 'Math.max(meanMs, sinceProgressMs)' meanMs
 plant no-load-test slow-node:2 health/CpuCheck 'onProbation ? Math.max(waitMs, loadedMs) : waitMs' waitMs
 plant farthest-peer-counts slow-node:7 health/NetworkProbe 'delaysMs).min()' 'delaysMs).max()'
-plant stolen-time-ignored slow-node:8 health/SlownessChecks 'steal.update(delays);' ''
 # Trouble that no other leader would cure must impair none.
 # A busy node is excused twice over, so this takes both rules away.
 plant work-counts-as-wait no-slow-node:11 health/CpuProbe 'FAIR_STRETCH = 2' 'FAIR_STRETCH = 0' 'return busy.take();' 'return 0;'

@@ -34,7 +34,6 @@ import pay.tessaly.cluster.gather.ScatterGather;
 import pay.tessaly.cluster.health.ClusterClock;
 import pay.tessaly.cluster.health.SlownessChecks;
 import pay.tessaly.cluster.health.TimeWitnesses;
-import pay.tessaly.cluster.host.CpuTimes;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
@@ -344,11 +343,6 @@ public final class Node {
     /** Tells it the CPU time of its whole process, with the compilers. It must be set before {@link #start}. */
     public void meterProcessBy(LongSupplier cpuUs) {
         slowness.meterProcessBy(cpuUs);
-    }
-
-    /** Likewise, the times of all CPUs of its machine. Nodes that share a machine then never blame one another's host. */
-    public void meterMachineBy(Supplier<CpuTimes> machine) {
-        slowness.meterMachineBy(machine);
     }
 
     /** Lets a test watch the shards' state machines. It must be set before {@link #start}. */

@@ -27,7 +27,6 @@ import pay.tessaly.cluster.io.Fatal;
 import pay.tessaly.cluster.io.FileDisk;
 import pay.tessaly.cluster.io.NettyLoop;
 import pay.tessaly.cluster.io.PeerNetwork;
-import pay.tessaly.cluster.io.ProcStat;
 import pay.tessaly.cluster.io.ReactorIo;
 import pay.tessaly.cluster.io.Scheduling;
 import pay.tessaly.cluster.io.Workers;
@@ -142,7 +141,6 @@ public abstract class NodeCommand implements Callable<Integer> {
         HttpServer served = HttpServer.start(fronts, http, httpTls, loop -> server.handler(loops.indexOf(loop)));
         var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
         server.node().meterProcessBy(() -> system.getProcessCpuTime() / 1000);
-        server.node().meterMachineBy(ProcStat::ofMachine);
         warmUp(server.node());
         server.node().start();
         server.overviews().start(options.consoleUrl(http, httpTls != null));

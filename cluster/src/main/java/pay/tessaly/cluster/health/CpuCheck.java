@@ -37,7 +37,6 @@ final class CpuCheck {
                 health,
                 SlownessChecks.CPU,
                 MARGIN_MS,
-                SlownessChecks.TIMES_THE_PEERS,
                 GRACE_UPDATES,
                 "this node's CPU is slow: a reactor waits %d ms for it, and %d on its peers");
     }

@@ -5,13 +5,14 @@ import java.util.stream.LongStream;
 
 /** A health check that fails while one of a node's delays is both long, and far above that of most of its peers. */
 final class DelayCheck {
+    private static final int TIMES_THE_PEERS = 3;
+
     /** Their median is used, so a single pause counts for nothing, however long. */
     private static final int READINGS = 3;
 
     private final NodeHealth health;
     private final String name;
     private final long marginMs;
-    private final int timesThePeers;
     private final int grace;
     private final String detail;
     private final long[] readings = new long[READINGS];
@@ -20,12 +21,10 @@ final class DelayCheck {
     private int timesOver;
 
     /**
-     * @param timesThePeers the limit is the margin, plus this multiple of the peers' median
      * @param grace how many updates in a row may be over the limit
      * @param detail a format for this node's delay, and then its peers'
      */
-    DelayCheck(NodeHealth health, String name, long marginMs, int timesThePeers, int grace, String detail) {
-        this.timesThePeers = timesThePeers;
+    DelayCheck(NodeHealth health, String name, long marginMs, int grace, String detail) {
         this.grace = grace;
         this.health = health;
         this.name = name;
@@ -34,11 +33,6 @@ final class DelayCheck {
     }
 
     void update(long readingMs, LongStream peersMs) {
-        update(readingMs, peersMs, true);
-    }
-
-    /** @param mayFail if not, the reading is only kept for the peers */
-    void update(long readingMs, LongStream peersMs, boolean mayFail) {
         readings[next] = readingMs;
         next = (next + 1) % READINGS;
         long[] peers = peersMs.toArray();
@@ -46,8 +40,8 @@ final class DelayCheck {
             return;
         }
         long usualMs = median(peers);
-        limitMs = marginMs + timesThePeers * usualMs;
-        timesOver = isWithinLimit(delayMs()) || !mayFail ? 0 : timesOver + 1;
+        limitMs = marginMs + TIMES_THE_PEERS * usualMs;
+        timesOver = isWithinLimit(delayMs()) ? 0 : timesOver + 1;
         if (isFailing()) {
             health.fail(name, detail.formatted(delayMs(), usualMs));
         } else {

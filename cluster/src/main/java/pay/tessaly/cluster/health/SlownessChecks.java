@@ -1,26 +1,21 @@
 package pay.tessaly.cluster.health;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
-import java.util.function.Supplier;
-import pay.tessaly.cluster.host.CpuTimes;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
 
 /**
- * Checks whether this node's disk, CPU, host or network is much slower than its peers'. Each is judged by a probe that works
+ * Checks whether this node's disk, CPU or network is much slower than its peers'. Each is judged by a probe that works
  * as well without leaders, so a slow node doesn't get them back. No safety rests on it. It runs on reactor 0.
  */
 public final class SlownessChecks {
     static final String CPU = "slow_cpu";
-    static final String HOST = "slow_host";
     private static final String DISK = "slow_disk";
     private static final String NETWORK = "slow_network";
-    static final List<String> NAMES = List.of(CPU, HOST, DISK, NETWORK);
+    static final List<String> NAMES = List.of(CPU, DISK, NETWORK);
 
-    static final int TIMES_THE_PEERS = 3;
     private static final long DISK_MARGIN_MS = 20;
     private static final long NETWORK_MARGIN_MS = 30;
 
@@ -42,7 +37,6 @@ public final class SlownessChecks {
     private final NetworkProbe networkProbe;
     private final DelayCheck disk;
     private final CpuCheck cpu;
-    private final StealCheck steal;
     private final DelayCheck network;
     private boolean isPeersDiskSlow;
 
@@ -56,16 +50,13 @@ public final class SlownessChecks {
                 health,
                 DISK,
                 DISK_MARGIN_MS,
-                TIMES_THE_PEERS,
                 0,
                 "this node's disk is slow: a synced write takes %d ms, and %d on its peers");
         cpu = new CpuCheck(cpuProbe, health);
-        steal = new StealCheck(health);
         network = new DelayCheck(
                 health,
                 NETWORK,
                 NETWORK_MARGIN_MS,
-                TIMES_THE_PEERS,
                 0,
                 "this node's network is slow: it adds %d ms to a round trip, and %d on its peers");
     }
@@ -77,10 +68,6 @@ public final class SlownessChecks {
 
     public void meterProcessBy(LongSupplier cpuUs) {
         cpuProbe.meterProcessBy(cpuUs);
-    }
-
-    public void meterMachineBy(Supplier<CpuTimes> machine) {
-        steal.meterBy(machine);
     }
 
     public void start() {
@@ -98,8 +85,7 @@ public final class SlownessChecks {
                 cpu.loadedDelayMs(),
                 network.delayMs(),
                 cpuProbe.lagMs(),
-                cpu.busyPerMille(),
-                Optional.of(steal.report()));
+                cpu.busyPerMille());
     }
 
     /** That peer gives its leaders up in two seconds, unless others show the same delay by then. So the probes don't wait for an update. */
@@ -130,7 +116,6 @@ public final class SlownessChecks {
             probeClosely();
         }
         cpu.update(delays, loop.nowMs());
-        steal.update(delays);
         network.update(
                 networkProbe.ownDelayMs(peers, cpuProbe.lagMs()),
                 delays.stream().mapToLong(Delays::networkMs));

@@ -3,7 +3,6 @@ package pay.tessaly.cluster.health;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -19,7 +18,7 @@ class CpuCheckTest {
             """)
     void onlyANodeThatGetsLessThanItsPeersIsShortOfCpu(String what, long own, String peers, boolean overloaded) {
         List<Delays> theirs = Stream.of(peers.split(" "))
-                .map(busy -> new Delays(0, 0, 0, 0, 0, Long.parseLong(busy), Optional.empty()))
+                .map(busy -> new Delays(0, 0, 0, 0, 0, Long.parseLong(busy)))
                 .toList();
         assertThat(CpuCheck.isMerelyOverloaded(own, theirs)).as(what).isEqualTo(overloaded);
     }

@@ -1,8 +1,12 @@
 package pay.tessaly.daemon.rehearsal;
 
+import static java.util.stream.Collectors.toSet;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.BitSet;
-import pay.tessaly.cluster.io.ProcStat;
+import java.util.Set;
 import pay.tessaly.cluster.io.Scheduling;
 import pay.tessaly.node.HeapMeters;
 
@@ -15,7 +19,13 @@ final class SpareRoom {
     /** Other processes that start with the node crowd it for a moment. */
     private static final int MOST_CROWDED_WINDOWS = 4;
 
-    private final BitSet cpus = Scheduling.allowedCpus();
+    // The layout of /proc/stat.
+    private static final int IDLE_COLUMN = 4;
+    private static final int IO_WAIT_COLUMN = 5;
+    private static final long TICK_NS = 10_000_000;
+
+    private final Set<String> cpus =
+            Scheduling.allowedCpus().stream().mapToObj(cpu -> "cpu" + cpu).collect(toSet());
     private final long startNs = System.nanoTime();
     private long windowStartNs = startNs;
     private long leftAtStartNs = leftNs();
@@ -58,6 +68,15 @@ final class SpareRoom {
 
     /** Zero if the kernel doesn't tell. The CPUs then look crowded unless this process fills half of them. */
     private long idleNs() {
-        return 1000 * ProcStat.of(cpus).idleUs();
+        try {
+            return Files.readAllLines(Path.of("/proc/stat")).stream()
+                    .map(line -> line.split(" ", -1))
+                    .filter(row -> cpus.contains(row[0]))
+                    .mapToLong(
+                            row -> TICK_NS * (Long.parseLong(row[IDLE_COLUMN]) + Long.parseLong(row[IO_WAIT_COLUMN])))
+                    .sum();
+        } catch (IOException _) {
+            return 0;
+        }
     }
 }

@@ -16,7 +16,6 @@ public final class NoSlowNode implements Scenario {
     private enum Trouble {
         ALL_DISKS,
         ALL_CPUS,
-        ALL_HOSTS,
         ALL_FAR_APART,
         ONE_ZONE_FAR,
         ALL_OVERLOADED,
@@ -72,11 +71,6 @@ public final class NoSlowNode implements Scenario {
                 world.machines().forEach(machine -> {
                     machine.chargeForMessages(_ -> 600);
                     machine.stretchCpu(5);
-                });
-            case ALL_HOSTS ->
-                world.machines().forEach(machine -> {
-                    machine.chargeForMessages(_ -> 600);
-                    machine.stealCpu(2);
                 });
             case ALL_FAR_APART -> world.wires().setDistance((_, _) -> amountMs);
             case ALL_OVERLOADED -> world.machines().forEach(NoSlowNode::overload);

@@ -12,7 +12,7 @@ import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
 
 /**
- * One node's disk, network, CPU or host becomes slow. From 10 s on it must lead nothing, be unready and say why, and checkouts
+ * One node's disk, network or CPU becomes slow. From 10 s on it must lead nothing, be unready and say why, and checkouts
  * through the others must all complete, with at most twice the healthy p99. It must be ready again once it is well.
  */
 public final class SlowNode implements Scenario {
@@ -32,9 +32,7 @@ public final class SlowNode implements Scenario {
         /** The process runs for a fifth of each 100 ms. */
         CPU_PAUSED("CPU"),
         /** Its work takes five times as long, and it wakes as promptly as ever. */
-        CPU_SHARED("CPU"),
-        /** Its host withholds the CPU for as long as it works. It still gets as much done as its peers. */
-        CPU_STOLEN("host");
+        CPU_SHARED("CPU");
 
         final String word;
 
@@ -72,7 +70,7 @@ public final class SlowNode implements Scenario {
         victim = world.machine(led.node(led.preferred()));
         zoneDistanceMs = time.any(List.of(0, 0, 15));
         world.wires().setDistance(this::distanceMs);
-        long messageUs = fault == Fault.CPU_SHARED || fault == Fault.CPU_STOLEN
+        long messageUs = fault == Fault.CPU_SHARED
                 ? SATURATING_MESSAGE_US * world.shape().nodes() / 3
                 : MESSAGE_US;
         world.machines().forEach(machine -> machine.chargeForMessages(_ -> messageUs));
@@ -97,7 +95,6 @@ public final class SlowNode implements Scenario {
             case NETWORK -> world.wires().setDistance((from, to) -> distanceMs(from, to) + (from == victim ? 150 : 0));
             case CPU_PAUSED -> pauseAgainAndAgain();
             case CPU_SHARED -> victim.stretchCpu(5);
-            case CPU_STOLEN -> victim.stealCpu(2);
         }
         awaitStepDown();
         time.afterMs(REACTION_MS, () -> time.repeat(200, world::isFaulty, this::expectSteppedDown));
@@ -168,7 +165,6 @@ public final class SlowNode implements Scenario {
     public void heal() {
         victim.delayLogWrites(0);
         victim.stretchCpu(1);
-        victim.stealCpu(1);
         world.wires().setDistance(this::distanceMs);
     }
 

@@ -187,7 +187,6 @@ public final class Machine {
                     fronts.webhooks((reactor, _) -> world.receiver(loops.get(reactor))));
             consent.redeem(host, acceptDataLoss ? lossNames() : List.of());
             server.node().observeMessages(message -> started.spend(messageCostUs.applyAsLong(message)));
-            server.node().meterMachineBy(() -> started.cpuTimes(member.cores()));
             server.node().wrapStateMachines(wrapper);
             server.node().start();
         });
@@ -347,11 +346,6 @@ public final class Machine {
     /** Until it next starts, its work takes this many times as long, as beside busy neighbours. At rest it seems well. */
     public void stretchCpu(int times) {
         process.stretchCpu(times);
-    }
-
-    /** Likewise, but the extra time is withheld by its host, and the machine counts it as stolen. */
-    public void stealCpu(int times) {
-        process.stealCpu(times);
     }
 
     /** No timer fires, while its clocks run and it still serves requests. Returns what lets them fire. */

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.cluster.host.CpuTimes;
 import pay.tessaly.cluster.host.Dismissal;
 
 /** One life of a node's process: its threads, until it dies. */
@@ -28,9 +27,6 @@ final class NodeProcess {
     private boolean dismissed;
     private int frozen;
     private int cpuStretch = 1;
-    private int hostStretch = 1;
-    private long busyUs;
-    private long stolenUs;
 
     NodeProcess(Timeline time, String name) {
         this.time = time;
@@ -118,24 +114,13 @@ final class NodeProcess {
     /** The running thread spends this much CPU time, and starts no other task meanwhile. */
     void spend(long durationUs) {
         if (running != null && durationUs > 0) {
-            running.busyUntilUs = running.nowUs() + durationUs * cpuStretch * hostStretch;
-            busyUs += durationUs * cpuStretch;
-            stolenUs += durationUs * cpuStretch * (hostStretch - 1);
+            running.busyUntilUs = running.nowUs() + durationUs * cpuStretch;
             running.cpuUs += durationUs;
         }
     }
 
     void stretchCpu(int times) {
         cpuStretch = times;
-    }
-
-    void stealCpu(int times) {
-        hostStretch = times;
-    }
-
-    /** As the kernel of a machine with so many cores would count them. */
-    CpuTimes cpuTimes(int cores) {
-        return new CpuTimes(busyUs, cores * time.nowUs() - busyUs - stolenUs, stolenUs);
     }
 
     void run(Runnable task) {
