@@ -58,8 +58,9 @@ final class FeedEnds {
     void probeAfter(long lastSeq, long newRows) {
         if (!isProbing) {
             isProbing = true;
-            // The feed has slowed. After a restart's burst, each stride would stay ahead of it while payments wait.
-            if (!probed.isEmpty() && probed.getLast().lastSeq > lastSeq) {
+            // The feed has slowed so much that another round like the last won't bring it to the last probe.
+            // After a restart's burst, each stride would stay ahead of it while payments wait.
+            if (!probed.isEmpty() && probed.getLast().lastSeq - lastSeq > lastSeq - probedAfterSeq) {
                 lastStride = 0;
             }
             // A probe counts only once the feed has got that far, and a new reader's first page is no measure of its
