@@ -66,7 +66,7 @@ write_openapi() {
 hash curl unzip || fail "a release needs curl and unzip."
 mkdir -p "$out" "$package"/{lib,scripts,examples/shop/src}
 cp "$TPAY_LIB"/*.jar "$package/lib"
-cp "$root"/scripts/{jdk.sh,install-client.sh,drill.sh,finance-drill.sh,rig.sh,calls.mjs,fill.mjs,old-orders.mjs,probe.mjs} "$package/scripts"
+cp "$root"/scripts/{jdk.sh,install-client.sh,drill.sh,finance-drill.sh,upgrade-drill.sh,rig.sh,calls.mjs,fill.mjs,old-orders.mjs,probe.mjs} "$package/scripts"
 cp -r "$root"/{tpay,workloads,deploy,docs} "$root"/*.md "$package"
 cp "$root/examples/shop/run" "$package/examples/shop"
 cp -r "$root/examples/shop/src/main" "$package/examples/shop/src"
