@@ -126,7 +126,7 @@ All three workloads first failed with `--stripe-unlimited --base 2000`. No money
 | Canceled orders stayed `compensating`, and reconciliation never came to rest | [A second card's void was never sent again](bugs/second-cards-void-is-never-sent-again.md) | In the connector and in `CallSafety` | None is left |
 | The brownout missed both p99 limits | The load's operator paged through 20,000 stuck checkouts every two seconds to find the few that needed it. Each page looks at every open call, and that was 55% of a node's samples | The lists take `cause=needs_operator` | The p99 of reads fell from 3,803 ms to 56, on other CPUs |
 | Refunds missed the minute after all nodes restarted, and the brownout's books were late | The log was far behind, since a lost page cost a timeout that doubled | `PageReads` sends a copy once a page takes twice the usual time | In the simulation of `BusyLogTest`, over 200 s, the worst lag fell from 27 s to 13, and in a brownout from 130 s to 56 |
-| The same refunds | After the log's burst, the probes for the feed's end strode ahead of a feed that had nearly stopped | A stride that the feed didn't reach starts again at 0 | The shards answered 1 s after the log had caught up, and before that 5 to 7 s after |
+| The same refunds | After the log's burst, the probes for the feed's end strode ahead of a feed that had nearly stopped | A stride that another such round won't reach starts again at 0. The runs below restarted every stride that wasn't yet reached, and `FeedReaderTest` then showed that this delays a steady sale's shards | The shards answered 1 s after the log had caught up, and before that 5 to 7 s after |
 | Everything, on busy CPUs | The fake's event loops waited for its one lock for 73 of 120 thread-seconds, and the nodes saw an outage | It writes, packs and signs outside the lock | Not measured alone |
 
 The log's sweeps also got 12 lanes in place of 32. They had read 450 pages a second just as the restarted shards resumed.

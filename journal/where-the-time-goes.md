@@ -110,7 +110,7 @@ The zone was down from second 202 to 302, and that run's audit was clean. The 3 
 ## What stands in the way
 
 - **A checkout's own work.** Three nodes take 2.3 times the floor's CPU. Followers repeat 27 to 50 µs of it, and the profiles show almost nothing else above 2 µs that can be cut alone. At 25,000 a second, four such cores are then 85% full or more, and every hop queues.
-- **The slowest machine.** A checkout needs about five shards' leaders and a follower of each, so one starved machine sets the p99 of all. Nothing moves leaders off a machine that is only somewhat slower.
+- **The slowest machine.** A checkout needs about five shards' leaders and a follower of each, so one starved machine sets the p99 of all. Nothing moves leaders off a machine that is only somewhat slower, and [two attempts at that](starved-machines.md) failed.
 - **Packets,** on large clusters of these machines: see below.
 
 ## More machines
