@@ -38,7 +38,9 @@ public final class LedgerLeader extends SagaLeader {
     private final LedgerScreen screen;
     private final FundsDesk funds;
     private final Runnable stopMeasuring;
-    private boolean hasOldPayouts = true;
+
+    /** The level at which the old payouts were last found indexed. V0_7 stores that fact anew, and searches get 503 until it has. */
+    private FeatureLevel oldPayoutsIndexedAt = FeatureLevel.V0_2;
 
     public LedgerLeader(ShardContext context, Leader leader, Ledger ledger, LedgerDuties.Factory backOffice) {
         super(context, leader, ledger);
@@ -91,12 +93,13 @@ public final class LedgerLeader extends SagaLeader {
         super.tick();
         duties.tick();
         releases.tick();
-        if (hasOldPayouts
+        if (oldPayoutsIndexedAt != ledger.level()
                 && ledger.level().atLeast(FeatureLevel.V0_6)
                 && !leader.isDiskNearlyFull()
                 && leader.backlogMs() < Duty.YIELD_AT_BACKLOG_MS) {
-            hasOldPayouts = !ledger.oldPayouts().areIndexed();
-            if (hasOldPayouts) {
+            if (ledger.oldPayouts().areIndexed()) {
+                oldPayoutsIndexedAt = ledger.level();
+            } else {
                 leader.propose(new LedgerCommand.IndexOldPayouts());
             }
         }
