@@ -23,6 +23,8 @@ That is the load of [a crowded restart](crowded-restart-misses-the-minute.md), w
 
 **With 0.6,** 84 cold nodes with heaps of 800 MB shared 28 cores of one machine. In one run they accepted all of 5,000 checkouts a second for 70 s, and the slowest took 8.8 s. That size doesn't show the bug.
 
+**With 0.7,** [480 machines](../release-on-separate-machines.md#480-machines-of-one-core) had no late checkout, but the slowest took 44 s. Most had ended their rehearsals, and 970 weren't to be had, so this doesn't show a fix either.
+
 **What to do.** Give a new cluster a minute before a sale, so that its nodes finish [their rehearsals](../rehearsal.md). Its gain has been measured only on three nodes.
 
 **Test.** `StarvedNodesTest.coldNodesKeepTheMinute` is expected to fail. `coolNodesKeepTheMinute` is its control.
