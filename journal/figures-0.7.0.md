@@ -32,6 +32,23 @@ All twelve failed. The host took more from 0.6.0, which flatters 0.7.0. A node's
 
 The largest hop of a typical checkout is the gateway's, with 9 to 11 ms for both trips. No other has over 4 ms.
 
+## The other sales
+
+These are of 0a47941ac, and 0.6.0 wasn't run in turn with the first four, for lack of time.
+
+| Run | Beside | Waited | Accepted | Added | CPU | Goal |
+| --- | --- | --- | --- | --- | --- | --- |
+| `sale-real.json`, 25,000 on 12 cores | Two quiet clusters | 11; 2; 26 | All | 34 / 65; 30 / 55; 36 / 68 | 433; 401; 429 | It passes, but **misses the aim of 50 ms** |
+| `sale-node-down.json`, 25,000 on 9, while the node is down | The baseline, and the next two rows | 70; 80; 24 | All | 89 / 197; 88 / 208; 83 / 193 | 216; 214; 221 | **Missed** |
+| `sale.json`, 25,000 on 6, `--balancer` | That | 80 | All | 50 / 129 | 243 | **Missed**, like the runs that called owners beside a neighbour |
+| `sale.json`, 37,500 on 6 | That | 24 | 91.4% | 1,385 / 4,106 | 192 | **Missed:** the nodes were full |
+| `sale-quiet.json`, 100 on 3 | The first row | 11; 2; 26 | | 5 / 11; 5 / 11; 5 / 13 | 8,432; 7,708; 8,521 | It passes, but takes **3% to 6% more CPU** than 0.6.0 |
+| The same with 0.6.0, at the same moment | | | | 5 / 23; 5 / 13; 6 / 28 | 7,989; 7,516; 8,226 | |
+
+The quiet runs' times leave out repeats, and their tools had one CPU each. Those of 0.6.0 lagged by 20 to 63 ms, so its p99 says little. A quiet node's peak resident memory rose from about 2,500 MiB to 2,515.
+
+With a node down, only the added p99 missed its limit. The slowest write at the kill took 323; 367; 318 ms, and checkouts added 176; 202; 188 ms at p99 while the node rejoined. That shape wasn't run alone.
+
 ## The opening on 12 cores
 
 Six nodes of two cores played `opening.json` at `--base 25000` once, on empty books (04fa76cb; waited 5). Every checkout was accepted, 0.01% were refused first during the fault, and the audit took 131 s. **It fails each limit on added time.**
@@ -80,7 +97,9 @@ The first set-up then ran for 30 s a step, in turn with `peer.json` on the same 
 | PostgreSQL, 550 clients | 10,267; 13,169; 12,965 | 119; 91; 88 | 803; 638; 676 |
 | 0.7.0 | 55,000, all accepted | 66; 71; 67 | 132; 129; 137 |
 
-So its best rate within 100 ms was 13,169, and a few more clients might add a little. Its p99 is the whole time until final. Ours is added time, behind a gateway that answers at once.
+Release 0.7.0 was then offered 66,000, which is five times the best of those (0a47941ac, on another machine of the kind; waited 1 and 0). It accepted all, and added **118** and 92 ms at p99. So five times passed one run of two, and 4.2 times all three.
+
+PostgreSQL's best rate within 100 ms was 13,169, and a few more clients might add a little. Its p99 is the whole time until final. Ours is added time, behind a gateway that answers at once.
 
 ### At four times its peak
 
@@ -90,9 +109,12 @@ With no limit on latency, PostgreSQL [carried about 22,500](figures-0.5.0.md#aga
 | --- | --- | --- | --- | --- |
 | 1,265 (04fa76cb) | 44.6% | 2,134 / 5,444 | 8.0 | The gateway's hop took 588 ms of a typical checkout, and a call 419 in the mean. The generator's own lag was 113 ms |
 | 1 (5a91d68f) | 99.98% | 104 / 2,701 | 9.9 | It kept up until second 80, with submits within 60 ms, and refused most by second 90. The slowest spent 1,133 ms in the gateway's hop, and 1,089 in being refused |
+| 0 (0a47941ac) | All | 125 / 323 | 9.8 | No collapse. The simulated gateway's busiest thread took 65% to 96% of a core. Neither tool stalled for memory, and no node paused for over 25 ms |
 
-The first run looks like that of 0.5.0, whose calls averaged 478 ms, and its host took up to a sixth of all CPU time.
+The first run looks like that of 0.5.0, whose calls averaged 478 ms, and its host took a sixth of all CPU time. In both of our collapses, the gateway's hop was the largest but for refusals, and the nodes had cores to spare on average.
+So we suspect the simulator, whose busiest thread is nearly full at this rate. That isn't proven, because the run that watched it didn't collapse. We also guessed at its hash tables, which all grow at once, but they do so at another second.
 
 ## The baseline
 
-Commit 5b2f0ef, with its own tools, passed `sale.json` at 8,000 on 12 cores, with 18 / 55 ms and 1,125 µs (waited 1). That is a step more than [it first did](baseline.md).
+Commit 5b2f0ef, with its own tools, passed `sale.json` at 8,000 on 12 cores, with 18 / 55 ms and 1,125 µs (waited 1). That is a step more than [it first did](baseline.md). At 12,000, beside another cluster, it missed with 50 / 151 ms and 786 µs (waited 70).
+Release 0.7.0 passed 48,000 on as many cores, which is **six times the baseline's passing rate,** and four times one that it missed. Each was run once, and neither's highest rate was sought.
