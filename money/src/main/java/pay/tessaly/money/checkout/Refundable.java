@@ -42,9 +42,15 @@ public record Refundable(ShardHistory history) {
                 .sum();
     }
 
-    /** Whether the leg still has the fee and the tax that are asked for. An amount that isn't left fails in any case. */
-    Verdict admits(String checkout, Order.Leg leg, long amount, Allocation asked) {
-        LegBalance balance = find(checkout, leg.seller());
+    /**
+     * Whether the leg still has the fee and the tax that are asked for. An amount that isn't left fails in any case.
+     *
+     * @param wasLost whether a restore lost the refund. If its capture's failure was booked first, what was left before that is known only
+     *     to within its rounding, so only the whole leg bounds it. A failed sale gives back exactly all of its fee and tax in the end
+     */
+    Verdict admits(String checkout, Order.Leg leg, long amount, Allocation asked, boolean wasLost) {
+        LegBalance found = find(checkout, leg.seller());
+        LegBalance balance = wasLost && found.captureFailed ? new LegBalance() : found;
         return amount > balance.refundable(leg.split())
                 ? Verdict.OK
                 : balance.admits(leg.split(), asked.fee(), asked.tax());

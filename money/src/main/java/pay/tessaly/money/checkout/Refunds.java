@@ -50,7 +50,10 @@ record Refunds(
             return Verdict.SELLER_NOT_IN_CHECKOUT;
         }
         if (!(lost instanceof Refund.Lost.Shown) && !asked.allocation().isUsual() && checkout.isSold(leg)) {
-            Verdict verdict = refundable.admits(checkout.key(), checkout.sold(leg), asked.amount(), asked.allocation());
+            boolean wasLost =
+                    lost instanceof Refund.Lost.WithoutCard && context.level().atLeast(FeatureLevel.V0_7);
+            Verdict verdict =
+                    refundable.admits(checkout.key(), checkout.sold(leg), asked.amount(), asked.allocation(), wasLost);
             if (verdict != Verdict.OK) {
                 return verdict;
             }
