@@ -11,4 +11,4 @@ Storing the failure's own share would be exact, but would change a stored form.
 
 **Cost.** If a refund of such a leg was first refused for its fee or tax, its repeat after the restore may now succeed. The balances end the same.
 
-**Test.** That seed.
+**Test.** `FundedLegTest.lostRefundsOfAFailedSaleMayStateTheTaxThatWasLeft`.

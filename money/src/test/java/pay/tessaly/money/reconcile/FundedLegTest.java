@@ -126,6 +126,24 @@ class FundedLegTest {
         assertThat(shop.history().end()).isEqualTo(end);
     }
 
+    /** The lost cluster made these refunds before the capture failed, and the first two took no tax. */
+    @Test
+    void lostRefundsOfAFailedSaleMayStateTheTaxThatWasLeft() {
+        Funding sources = Funding.of("gift", 2).plus(Funding.of("credit", 1));
+        ReconciledShop shop = sold(new Order.Leg("a", new Split(4, 0, 1), sources));
+        shop.failLate(Kind.CAPTURE, "a", 1);
+
+        assertThat(resend(shop, "r0", Allocation.USUAL)).isInstanceOf(Refund.class);
+        assertThat(resend(shop, "r1", Allocation.USUAL)).isInstanceOf(Refund.class);
+        assertThat(resend(shop, "r2", new Allocation(0, 1, 0))).isInstanceOf(Refund.class);
+        assertThat(shop.balances()).isEmpty();
+    }
+
+    private static Reply resend(ReconciledShop shop, String id, Allocation allocation) {
+        return shop.apply(new RestorationCommand.RefundToSources(
+                new CheckoutCommand.AskRefund("c", id, "a", 1, allocation, RefundNote.NONE)));
+    }
+
     /** The lost cluster gave the first unit to the coupon, and all the rest in a refund that the gateway shows. */
     @Test
     void aLostRefundIsBookedAlthoughAnEarlierOneNowRoundsOtherwise() {
@@ -145,10 +163,14 @@ class FundedLegTest {
     }
 
     private static ReconciledShop sold() {
-        ReconciledShop shop = new ReconciledShop(FeatureLevel.LATEST, false, List.of(LEG));
+        return sold(LEG);
+    }
+
+    private static ReconciledShop sold(Order.Leg leg) {
+        ReconciledShop shop = new ReconciledShop(FeatureLevel.LATEST, false, List.of(leg));
         assertThat(shop.settle(Kind.AUTHORIZATION, "", Outcome.Result.SUCCEEDED))
-                .isEqualTo(5000);
-        assertThat(shop.settle(Kind.CAPTURE, "a", Outcome.Result.SUCCEEDED)).isEqualTo(5000);
+                .isEqualTo(leg.card());
+        assertThat(shop.settle(Kind.CAPTURE, "a", Outcome.Result.SUCCEEDED)).isEqualTo(leg.card());
         return shop;
     }
 
