@@ -14,7 +14,6 @@ import pay.tessaly.cluster.placement.Shard;
  */
 public final class Inbox {
     private static final long SLICE_MS = 5;
-    private static final int REQUESTS_PER_CLOCK_READ = 8;
 
     /** A request that has waited longer is refused, which is cheap, while its sender still listens. */
     private static final long MAX_WAIT_MS = Router.DEADLINE_MS / 2;
@@ -88,7 +87,7 @@ public final class Inbox {
     private void serve() {
         long nowMs = loop.nowMs();
         while (!backlog.isEmpty() && spentMs < SLICE_MS) {
-            serveSome(backlog.element(), nowMs);
+            serveNext(backlog.element(), nowMs);
             long beforeMs = nowMs;
             nowMs = loop.nowMs();
             spentMs += nowMs - beforeMs;
@@ -104,13 +103,14 @@ public final class Inbox {
         }
     }
 
-    private void serveSome(Packet packet, long nowMs) {
+    /** One request at a time: several dear ones in a row would hold a heartbeat back until the followers elect another leader. */
+    private void serveNext(Packet packet, long nowMs) {
         boolean late = nowMs - packet.arrivedMs > MAX_WAIT_MS;
-        for (int left = REQUESTS_PER_CLOCK_READ; left > 0 && packet.next < packet.messages.size(); packet.next++) {
-            Message message = packet.messages.get(packet.next);
+        while (packet.next < packet.messages.size()) {
+            Message message = packet.messages.get(packet.next++);
             if (isRequest(message)) {
                 deliver(packet.from, message, late);
-                left--;
+                break;
             }
         }
         if (packet.next == packet.messages.size()) {
