@@ -122,3 +122,8 @@ These ran after the changes above, from 61000001, 61001001 and 61003001. No seed
 | Taking the backlog faster | 1 to 2 s, between the first accepted checkout and the last refusal | Cold nodes already take two to three times the offered rate then |
 
 With a synchronous archive there is no comparison. That wasn't timed.
+
+## In turn, on an idle machine
+
+Builds 801a0d04 and cc1bac84 ran in turn, and no run waited over 2 s for the host. Clients were refused for at least 34; 9; 11 s before, and for 8; 12; 9 s after. Every audit was clean.
+So the goal of 8 s is still missed. The long stall didn't recur, and the other changes show no gain.
