@@ -5,7 +5,7 @@
 
   <groupId>pay.tessaly</groupId>
   <artifactId>tessaly-pay</artifactId>
-  <version>0.7.0</version>
+  <version>0.8.0</version>
   <packaging>pom</packaging>
   <name>Tessaly Pay</name>
 

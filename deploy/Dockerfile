@@ -1,4 +1,4 @@
-# From an unpacked release, which scripts/release.sh makes: docker build -f deploy/Dockerfile -t tessaly-pay:0.7.0 .
+# From an unpacked release, which scripts/release.sh makes: docker build -f deploy/Dockerfile -t tessaly-pay:0.8.0 .
 #
 # NOT TESTED: the image has never been built. The release that it copies is tested by ReleaseIT.
 

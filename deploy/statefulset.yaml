@@ -79,7 +79,7 @@ spec:
             matchLabels: {app: tpay}
       containers:
         - name: node
-          image: tessaly-pay:0.7.0
+          image: tessaly-pay:0.8.0
           args:
             - node
             - --name=$(POD)

@@ -6,7 +6,7 @@
   <parent>
     <groupId>pay.tessaly</groupId>
     <artifactId>tessaly-pay</artifactId>
-    <version>0.7.0</version>
+    <version>0.8.0</version>
   </parent>
 
   <artifactId>tessaly-money</artifactId>

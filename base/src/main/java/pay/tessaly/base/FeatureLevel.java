@@ -12,7 +12,8 @@ public enum FeatureLevel {
     V0_4,
     V0_5,
     V0_6,
-    V0_7;
+    V0_7,
+    V0_8;
 
     private static final List<FeatureLevel> ALL = List.of(values());
     public static final FeatureLevel LATEST = ALL.getLast();

@@ -48,6 +48,7 @@ final class SplitSuites {
                         3),
                 new Listed(new Suite("split-books", SplitSuites::booksShape, SplitSuites::books), 2),
                 new Listed(new Suite("split-open-rows", SplitSuites::openRowsShape, SplitSuites::openRows), 2),
+                upgrade("split-upgrade-0.7", FeatureLevel.V0_7),
                 upgrade("split-upgrade-0.6", FeatureLevel.V0_6),
                 upgrade("split-upgrade", FeatureLevel.V0_4),
                 upgrade("split-upgrade-0.3", FeatureLevel.V0_3),
