@@ -30,6 +30,7 @@ public final class ReactorIo implements IoHandler {
     private final IoHandler all;
     private final IoHandler peers;
     private Runnable beforeWait = () -> {};
+    private final LongTurns turns = new LongTurns();
     private boolean holdsHttp;
 
     private ReactorIo(ThreadAwareExecutor loop) {
@@ -62,12 +63,16 @@ public final class ReactorIo implements IoHandler {
     @Override
     public void initialize() {
         OF_THREAD.set(this);
+        if (ScratchThreads.current() == null) {
+            turns.start();
+        }
         all.initialize();
         peers.initialize();
     }
 
     @Override
     public int run(IoHandlerContext context) {
+        turns.turnBegins();
         beforeWait.run();
         return (holdsHttp ? peers : all).run(context);
     }
@@ -96,6 +101,7 @@ public final class ReactorIo implements IoHandler {
 
     @Override
     public void destroy() {
+        turns.stop();
         all.destroy();
         peers.destroy();
     }
