@@ -4,16 +4,29 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /** Builds the binary form of a command, message or stored record. {@link Decoder} reads it back. */
 public final class Encoder {
     private static final int MAX_NUMBER_BYTES = 10;
     private static final int SPARE_SHARE = 64;
 
+    /** Less is quicker to copy than to keep track of. */
+    private static final int LEAST_SHARED_BYTES = 512;
+
+    /** Bytes that belong before an offset of the buffer, and are not in it. */
+    record Shared(int offset, int length, Encodable content) {}
+
     private byte[] buffer;
     private int size;
+
+    /** Null unless it is making {@link Pieces}. */
+    private @Nullable List<Shared> shared;
+
+    private int sharedBytes;
 
     public Encoder() {
         this(128);
@@ -21,6 +34,12 @@ public final class Encoder {
 
     public Encoder(int capacityBytes) {
         buffer = new byte[capacityBytes];
+    }
+
+    static Encoder sharingInto(List<Shared> shared) {
+        Encoder out = new Encoder();
+        out.shared = shared;
+        return out;
     }
 
     /** Seven bits a byte, so that small numbers are short. A negative number takes ten bytes. */
@@ -83,8 +102,34 @@ public final class Encoder {
     /** Like {@link #bytes}, with no buffer of its own. */
     public Encoder nested(Encodable value) {
         int from = size;
+        // The length is inserted afterwards, which would move what is shared.
+        List<Shared> outer = shared;
+        shared = null;
         value.write(this);
+        shared = outer;
         return insertLength(from);
+    }
+
+    /** Like {@link #nested}, with the length in four bytes. The value may {@link #share}. */
+    public Encoder nested32(Encodable value) {
+        int from = fixed32(0).size;
+        int sharedBefore = sharedBytes;
+        value.write(this);
+        return fixed32At(from - Integer.BYTES, size - from + sharedBytes - sharedBefore);
+    }
+
+    /**
+     * Writes content of a known length. {@link Pieces} keep it instead of a copy, so it must always write the same bytes, on any
+     * thread.
+     */
+    public Encoder share(int length, Encodable content) {
+        if (shared == null || length < LEAST_SHARED_BYTES) {
+            content.write(this);
+        } else {
+            shared.add(new Shared(size, length, content));
+            sharedBytes += length;
+        }
+        return this;
     }
 
     /** Like {@link #bytes}, behind a checksum. The payload must not be empty, so that zeros never pass for one. */

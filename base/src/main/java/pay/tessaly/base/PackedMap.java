@@ -1,40 +1,64 @@
 package pay.tessaly.base;
 
+import static java.util.Objects.requireNonNull;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A map from keys to bytes that is two arrays, however much it holds, so the garbage collector has nothing to trace.
- * Values are appended to one arena, which is rewritten when most of it is dead. They keep the order of their last put.
+ * A map from keys to bytes that has a few objects for each {@linkplain PackedBlock block} of records, so the garbage collector has
+ * little to trace. A record is its rank, its key and its value, and records keep the order of their last put.
+ *
+ * <p>No change copies more than a block, and the binary form shares the blocks. So neither needs the time or the memory for a copy
+ * of the whole map.
  *
  * <p>A look-up reads one slot and one record, and each is a cache miss. So the slot of the last key is remembered, for the put or
  * removal that mostly follows.
  */
 public final class PackedMap {
-    private static final int MIN_COMPACT_BYTES = 1 << 20;
+    private static final int FULL_BLOCK_BYTES = 128 << 10;
 
-    /** Up to this much may be dead, while that is at most three times what lives. */
-    private static final int ROOMY_BYTES = 8 << 20;
+    /** Most blocks soon die whole. Only once this much is dead is a block rewritten, when a third of it is. */
+    private static final int ROOMY_BYTES = 2 << 20;
 
     private static final int MIN_SLOTS = 64;
 
-    /** A record is its key's hash or {@link #DEAD}, the length of the rest, and then the key, the rank and the value. */
-    private static final int HEADER_BYTES = 2 * Integer.BYTES;
+    /** Where slots find a block, which is replaced at each change. */
+    private static final class Shelf {
+        final int id;
+        PackedBlock block;
+        /** No rank in it is lower, so most searches by rank read no record. */
+        long leastRank = Long.MAX_VALUE;
 
-    private static final int DEAD = 0;
+        Shelf(int id, PackedBlock block) {
+            this.id = id;
+            this.block = block;
+        }
+    }
 
-    /** Each is 0, or has a hash above an offset. A key is in the first slot from its home on, with no free one between. */
+    /**
+     * Each is 0, or has a hash above a place, which stands for a shelf's id and a record's number. A key is in the first slot from its
+     * home on, with no free one between.
+     */
     private long[] slots = new long[MIN_SLOTS];
 
-    private int size;
-    private Encoder arena = new Encoder();
-    private int compactAtBytes = MIN_COMPACT_BYTES;
+    private final List<@Nullable Shelf> byId = new ArrayList<>();
+    private final IntArrayList freeIds = new IntArrayList();
+    private final Set<Shelf> inOrder = new LinkedHashSet<>();
 
-    /** No rank is lower, so most searches by rank read no record. */
-    private long leastRank = Long.MAX_VALUE;
+    /** The last block lies in these two until it is sealed, and is the only one that must not be kept. */
+    private final Encoder newest = new Encoder();
+
+    private final int[] newestStarts = new int[PackedBlock.MAX_RECORDS + 1];
+    private @Nullable Shelf unsealed;
+
+    private int size;
+    private long deadBytes;
 
     private @Nullable String lastKey;
     private Text lastText = Text.EMPTY;
@@ -47,12 +71,7 @@ public final class PackedMap {
 
     /** The value, which is good until the next put. */
     public @Nullable Decoder get(String key) {
-        if (!contains(key)) {
-            return null;
-        }
-        Decoder in = recordAt((int) slots[lastSlot]).skipText();
-        in.number();
-        return in;
+        return contains(key) ? afterRank((int) slots[lastSlot]).skipText() : null;
     }
 
     public boolean contains(String key) {
@@ -66,22 +85,77 @@ public final class PackedMap {
      */
     public boolean put(String key, long rank, Encodable value) {
         int slot = slotOf(key);
-        int offset = arena.size();
-        lastText.write(arena.fixed32(lastHash).fixed32(0));
-        value.write(arena.number(rank));
-        leastRank = Math.min(leastRank, rank);
-        arena.fixed32At(offset + Integer.BYTES, arena.size() - offset - HEADER_BYTES);
-        boolean isNew = slots[slot] == 0;
-        if (isNew) {
-            size++;
-        } else {
-            arena.fixed32At((int) slots[slot], DEAD);
+        long old = slots[slot];
+        slots[slot] = ((long) lastHash << Integer.SIZE) | append(rank, value);
+        if (old != 0) {
+            kill((int) old);
+        } else if (2 * ++size > slots.length) {
+            resizeSlots();
         }
-        slots[slot] = ((long) lastHash << Integer.SIZE) | offset;
-        if (arena.size() >= compactAtBytes || 2 * size > slots.length) {
-            compact();
+        return old == 0;
+    }
+
+    /** Returns the place of the last key's new record. */
+    private int append(long rank, Encodable value) {
+        if (unsealed == null) {
+            unsealed = addShelf();
         }
-        return isNew;
+        Shelf shelf = unsealed;
+        PackedBlock block = shelf.block;
+        int number = Long.bitCount(block.stored());
+        int start = newest.size();
+        lastText.write(newest.number(rank));
+        value.write(newest);
+        newestStarts[number + 1] = newest.insertLength(start).size();
+        shelf.block = new PackedBlock(
+                newest.array(),
+                newestStarts,
+                block.stored() | 1L << number,
+                block.live() | 1L << number,
+                block.liveBytes() + newest.size() - start);
+        shelf.leastRank = Math.min(shelf.leastRank, rank);
+        if (number + 1 == PackedBlock.MAX_RECORDS || newest.size() >= FULL_BLOCK_BYTES) {
+            seal();
+        }
+        return shelf.id * PackedBlock.MAX_RECORDS + number;
+    }
+
+    private Shelf addShelf() {
+        if (freeIds.isEmpty()) {
+            freeIds.add(byId.size());
+            byId.add(null);
+        }
+        Shelf shelf = new Shelf(freeIds.popInt(), new PackedBlock(newest.clear().array(), newestStarts, 0, 0, 0));
+        byId.set(shelf.id, shelf);
+        inOrder.add(shelf);
+        return shelf;
+    }
+
+    private void seal() {
+        if (unsealed != null) {
+            replace(unsealed, unsealed.block.compacted());
+            unsealed = null;
+        }
+    }
+
+    private void replace(Shelf shelf, PackedBlock block) {
+        deadBytes += block.deadBytes() - shelf.block.deadBytes();
+        shelf.block = block;
+    }
+
+    private void kill(int place) {
+        Shelf shelf = shelfOf(place);
+        replace(shelf, shelf.block.without(place % PackedBlock.MAX_RECORDS));
+        PackedBlock block = shelf.block;
+        if (block.live() == 0) {
+            deadBytes -= block.deadBytes();
+            byId.set(shelf.id, null);
+            freeIds.add(shelf.id);
+            inOrder.remove(shelf);
+            unsealed = shelf.equals(unsealed) ? null : unsealed;
+        } else if (deadBytes > ROOMY_BYTES && 2 * block.deadBytes() > block.liveBytes() && !shelf.equals(unsealed)) {
+            replace(shelf, block.compacted());
+        }
     }
 
     /** Returns whether the key was there. */
@@ -89,23 +163,31 @@ public final class PackedMap {
         if (!contains(key)) {
             return false;
         }
-        arena.fixed32At((int) slots[lastSlot], DEAD);
+        kill((int) slots[lastSlot]);
         int mask = slots.length - 1;
         int free = lastSlot;
         for (int next = (free + 1) & mask; slots[next] != 0; next = (next + 1) & mask) {
-            if (((next - homeOf((int) (slots[next] >> Integer.SIZE))) & mask) >= ((next - free) & mask)) {
+            if (((next - homeOf(slots[next])) & mask) >= ((next - free) & mask)) {
                 slots[free] = slots[next];
                 free = next;
             }
         }
         slots[free] = 0;
-        size--;
         lastKey = null;
+        if (16 * --size < slots.length && slots.length > MIN_SLOTS) {
+            resizeSlots();
+        }
         return true;
     }
 
     public int size() {
         return size;
+    }
+
+    /** What its blocks take, with their dead records. */
+    long blockBytes() {
+        return deadBytes
+                + inOrder.stream().mapToLong(each -> each.block.liveBytes()).sum();
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -114,7 +196,7 @@ public final class PackedMap {
             lastKey = key;
             lastText = Text.of(key);
             lastHash = (int) ByteHash.of(lastText, 0) | 1;
-            int slot = homeOf(lastHash);
+            int slot = homeOf((long) lastHash << Integer.SIZE);
             while (slots[slot] != 0 && !hasLastKey(slots[slot])) {
                 slot = (slot + 1) & (slots.length - 1);
             }
@@ -123,98 +205,76 @@ public final class PackedMap {
         return lastSlot;
     }
 
-    private int homeOf(int hash) {
-        return hash >>> (Integer.numberOfLeadingZeros(slots.length) + 1);
+    private int homeOf(long slot) {
+        return (int) (slot >>> (Long.numberOfLeadingZeros(slots.length) + 1));
     }
 
     private boolean hasLastKey(long slot) {
         return (int) (slot >> Integer.SIZE) == lastHash
-                && Text.at(arena.array(), (int) slot + HEADER_BYTES).equals(lastText);
+                && afterRank((int) slot).slice().equals(lastText);
+    }
+
+    private void resizeSlots() {
+        long[] old = slots;
+        slots = new long[Math.max(MIN_SLOTS, Integer.highestOneBit(5 * size))];
+        for (long taken : old) {
+            if (taken != 0) {
+                int slot = homeOf(taken);
+                while (slots[slot] != 0) {
+                    slot = (slot + 1) & (slots.length - 1);
+                }
+                slots[slot] = taken;
+            }
+        }
+        lastKey = null;
+    }
+
+    private Shelf shelfOf(int place) {
+        return requireNonNull(byId.get(place / PackedBlock.MAX_RECORDS));
+    }
+
+    private Decoder afterRank(int place) {
+        Decoder in = shelfOf(place).block.record(place % PackedBlock.MAX_RECORDS);
+        in.number();
+        return in;
     }
 
     public List<String> keysRankedUpTo(long rank) {
         List<String> keys = new ArrayList<>();
-        if (rank >= leastRank) {
-            leastRank = Long.MAX_VALUE;
-            forEachRecord(in -> {
-                Text key = in.slice();
-                long own = in.number();
-                leastRank = Math.min(leastRank, own);
-                if (own <= rank) {
-                    keys.add(key.toString());
-                }
-            });
+        for (Shelf shelf : inOrder) {
+            if (rank >= shelf.leastRank) {
+                shelf.leastRank = Long.MAX_VALUE;
+                shelf.block.numbers().mapToObj(shelf.block::record).forEach(in -> {
+                    long own = in.number();
+                    shelf.leastRank = Math.min(shelf.leastRank, own);
+                    if (own <= rank) {
+                        keys.add(in.text());
+                    }
+                });
+            }
         }
         return keys;
     }
 
-    public List<Entry> entries() {
-        List<Entry> entries = new ArrayList<>(size());
-        forEachRecord(in -> {
-            entries.add(new Entry(in.text(), in));
-            in.number();
-        });
-        return entries;
+    /** Those that it has now, whatever changes while they are read. */
+    public Stream<Entry> entries() {
+        return blocks().stream()
+                .flatMap(block -> block.numbers().mapToObj(block::record))
+                .map(in -> {
+                    in.number();
+                    return new Entry(in.text(), in);
+                });
     }
 
-    private Decoder recordAt(int offset) {
-        return new Decoder(arena.array(), offset + HEADER_BYTES, endOf(offset));
+    private List<PackedBlock> blocks() {
+        seal();
+        return inOrder.stream().map(shelf -> shelf.block).toList();
     }
 
-    private int endOf(int offset) {
-        return offset + HEADER_BYTES + BigEndian.getInt(arena.array(), offset + Integer.BYTES);
-    }
-
-    /** Rising. Dead records are never read, which would be a cache miss for each. */
-    private int[] liveOffsets() {
-        int[] offsets = new int[size + 1];
-        int found = 0;
-        for (long slot : slots) {
-            offsets[found] = (int) slot;
-            found += slot == 0 ? 0 : 1;
-        }
-        Arrays.sort(offsets, 0, size);
-        return Arrays.copyOf(offsets, size);
-    }
-
-    private void forEachRecord(Consumer<Decoder> action) {
-        for (int offset : liveOffsets()) {
-            action.accept(recordAt(offset));
-        }
-    }
-
-    /** Moves the live records to the arena's start, and gives them new slots. */
-    private void compact() {
-        int[] offsets = liveOffsets();
-        byte[] old = arena.array();
-        slots = new long[Math.max(MIN_SLOTS, Integer.highestOneBit(5 * size))];
-        arena.clear();
-        for (int offset : offsets) {
-            int hash = BigEndian.getInt(old, offset);
-            int slot = homeOf(hash);
-            while (slots[slot] != 0) {
-                slot = (slot + 1) & (slots.length - 1);
-            }
-            slots[slot] = ((long) hash << Integer.SIZE) | arena.size();
-            arena.raw(old, offset, endOf(offset) - offset);
-        }
-        lastKey = null;
-        int live = arena.size();
-        compactAtBytes = Math.max(MIN_COMPACT_BYTES, live + Math.max(live, Math.min(live, ROOMY_BYTES / 3) * 3));
-        if (old.length / 4 > compactAtBytes) {
-            // After a backlog has drained, its large arena is let go.
-            arena = new Encoder().raw(arena);
-        }
-    }
-
-    /** Each record with its rank first, behind its length. */
+    /** Each record behind its length. */
     public void write(Encoder out) {
-        out.number(size());
-        forEachRecord(in -> out.nested(to -> {
-            Text key = in.slice();
-            key.write(to.number(in.number()));
-            in.copyRest(to);
-        }));
+        out.number(size);
+        blocks().forEach(block -> out.share(block.liveBytes(), block));
     }
 
     /** Fills an empty map. */

@@ -4,6 +4,7 @@ import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Pieces;
 
 /**
  * A node's data folder. Names may contain slashes. A write waits while the disk is full. A sector that can't be read
@@ -21,7 +22,11 @@ public interface Disk {
     byte[] read(String name, long position, int length);
 
     /** After a crash the file has either its old content or this one; on return, this one. */
-    void replace(String name, byte[] content);
+    void replace(String name, Pieces content);
+
+    default void replace(String name, byte[] content) {
+        replace(name, Pieces.of(content));
+    }
 
     /** Of a file or a folder. Durable on return. */
     void rename(String from, String to);

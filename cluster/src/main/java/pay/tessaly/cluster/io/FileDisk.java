@@ -31,6 +31,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.host.Disk;
 
 /** A data folder on a real file system, locked against other processes and closed to other users. */
@@ -136,10 +137,10 @@ public final class FileDisk implements Disk {
     }
 
     @Override
-    public void replace(String name, byte[] content) {
+    public void replace(String name, Pieces content) {
         File draft = open(name + ".new");
         draft.truncate(0);
-        draft.write(0, content, content.length);
+        content.forEachStretch(draft::write);
         draft.sync();
         draft.close();
         rename(name + ".new", name);

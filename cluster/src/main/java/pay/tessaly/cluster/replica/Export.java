@@ -1,6 +1,5 @@
 package pay.tessaly.cluster.replica;
 
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
@@ -162,7 +161,9 @@ final class Export {
                 Snapshot snapshot =
                         snapshots.computeIfAbsent(store.log().applied().index(), _ -> store.snapshot(stateMachine));
                 reply.accept(Answer.ok(out -> {
-                    snapshot.applied().write(out.number(snapshot.historyEnd()).number(snapshot.image().length));
+                    snapshot.applied()
+                            .write(out.number(snapshot.historyEnd())
+                                    .number(snapshot.pieces().size()));
                     snapshot.mark().write(out);
                 }));
             }
@@ -172,10 +173,7 @@ final class Export {
                 reply.accept(
                         snapshot == null
                                 ? Answer.unavailable("the snapshot is gone")
-                                : new Answer.Ok(Arrays.copyOfRange(
-                                        snapshot.image(),
-                                        from,
-                                        Math.min(snapshot.image().length, from + PIECE_BYTES))));
+                                : new Answer.Ok(snapshot.pieces().copy(from, PIECE_BYTES)));
             }
             case FENCE -> {
                 int replicaId = request.count();

@@ -9,9 +9,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Custody;
@@ -63,7 +63,7 @@ final class LazyApplier implements Encodable, Images {
     /** A batch, or the wish for an image as of the batches before it. */
     @SuppressWarnings("ArrayRecordComponent")
     private record Waiting(
-            byte[] batch, long addedTick, @Nullable Consumer<byte[]> onImage) {}
+            byte[] batch, long addedTick, @Nullable Consumer<Pieces> onImage) {}
 
     private final Site site;
     private final boolean mayLag;
@@ -77,25 +77,24 @@ final class LazyApplier implements Encodable, Images {
     private @Nullable CorruptException damage;
 
     private int waitingBytes;
-    private int imageBytes;
     private boolean awaitsImage;
     private long ticks;
     private long ledTick = NEVER_LED;
 
     /** @param image empty for a new replica */
-    LazyApplier(Site site, byte[] image, boolean mayLag, int logSegmentBytes) {
+    LazyApplier(Site site, Pieces image, boolean mayLag, int logSegmentBytes) {
         this.site = site;
         this.mayLag = mayLag;
         stepBytes = Math.clamp(logSegmentBytes / LEAST_STEPS_A_LOG_SEGMENT, 1, STEP_BYTES);
         history = new FencedHistory(site.history);
         machine = site.machines.apply(history);
-        if (image.length > 0) {
+        if (image.size() > 0) {
             load(machine, image);
         }
     }
 
-    private static void load(StateMachine empty, byte[] image) {
-        CorruptException.haltOnFailure("load its image", () -> empty.load(new Decoder(image)));
+    private static void load(StateMachine empty, Pieces image) {
+        CorruptException.haltOnFailure("load its image", () -> empty.load(image.decoder()));
     }
 
     /** Only while it isn't lent, for what needs no batch. An {@link Inspection} must not change when batches are applied. */
@@ -120,18 +119,12 @@ final class LazyApplier implements Encodable, Images {
 
     /** A machine that has led gives its image at once. Otherwise it is taken with the next loan. */
     @Override
-    public void take(Consumer<byte[]> then) {
+    public void take(Consumer<Pieces> then) {
         waiting.add(new Waiting(new byte[0], ticks, then));
         awaitsImage = true;
         if (!mayLag || ledTick != NEVER_LED) {
             current();
         }
-    }
-
-    private byte[] image() {
-        byte[] image = Images.encode(machine, imageBytes);
-        imageBytes = image.length;
-        return image;
     }
 
     void lendIfDue() {
@@ -158,7 +151,7 @@ final class LazyApplier implements Encodable, Images {
     }
 
     private void startCopy() {
-        byte[] image = image();
+        Pieces image = Images.of(machine);
         history.fence(site.custody);
         history = new FencedHistory(site.history);
         StateMachine copy = site.machines.apply(history);
@@ -182,7 +175,7 @@ final class LazyApplier implements Encodable, Images {
     private final class Loan {
         private final List<Waiting> steps = new ArrayList<>();
         private int applied;
-        private byte @Nullable [] image;
+        private @Nullable Pieces image;
 
         Loan() {
             int bytes = 0;
@@ -214,12 +207,12 @@ final class LazyApplier implements Encodable, Images {
     }
 
     /** Gives the image, if that is what is wished for. */
-    private byte @Nullable [] carryOut(Waiting next) {
+    private @Nullable Pieces carryOut(Waiting next) {
         Batch.apply(next.batch, machine, null);
-        return next.onImage == null ? null : image();
+        return next.onImage == null ? null : Images.of(machine);
     }
 
-    private void removeOldest(byte @Nullable [] image) {
+    private void removeOldest(@Nullable Pieces image) {
         Waiting done = waiting.remove();
         waitingBytes -= done.batch.length;
         if (done.onImage != null) {
@@ -271,7 +264,7 @@ final class LazyApplier implements Encodable, Images {
         try {
             finishCopy();
             while (!waiting.isEmpty() && isWanted.getAsBoolean()) {
-                byte[] image = carryOut(waiting.element());
+                Pieces image = carryOut(waiting.element());
                 removeOldest(image);
             }
             isSound = true;

@@ -8,6 +8,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -176,12 +177,12 @@ public record RemoteReplica(Router router, int shard, String address) {
             Decoder in = new Decoder(answer);
             long historyEnd = in.number();
             byte[] image = new byte[in.count()];
-            fill(new Snapshot(LogPosition.read(in), QuorumMark.read(in), historyEnd, image), 0, then);
+            fill(new Snapshot(LogPosition.read(in), QuorumMark.read(in), historyEnd, Pieces.of(image)), image, 0, then);
         });
     }
 
-    private void fill(Snapshot snapshot, int filled, Consumer<@Nullable Snapshot> then) {
-        if (filled == snapshot.image().length) {
+    private void fill(Snapshot snapshot, byte[] image, int filled, Consumer<@Nullable Snapshot> then) {
+        if (filled == image.length) {
             then.accept(snapshot);
             return;
         }
@@ -189,8 +190,8 @@ public record RemoteReplica(Router router, int shard, String address) {
             if (piece == null) {
                 then.accept(null);
             } else {
-                System.arraycopy(piece, 0, snapshot.image(), filled, piece.length);
-                fill(snapshot, filled + piece.length, then);
+                System.arraycopy(piece, 0, image, filled, piece.length);
+                fill(snapshot, image, filled + piece.length, then);
             }
         });
     }

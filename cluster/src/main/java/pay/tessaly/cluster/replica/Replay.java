@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.replica;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Supplier;
@@ -22,7 +24,9 @@ final class Replay {
 
     private final Queue<byte[]> batches = new ArrayDeque<>();
     private final Loop loop;
-    private final Supplier<LazyApplier> fromImage;
+    /** Null once it is used, so that the image can be collected. */
+    private @Nullable Supplier<LazyApplier> fromImage;
+
     private final int sliceBytes;
     private @Nullable LazyApplier machine;
 
@@ -39,7 +43,8 @@ final class Replay {
     @Nullable
     LazyApplier step() {
         if (machine == null) {
-            machine = fromImage.get();
+            machine = requireNonNull(fromImage).get();
+            fromImage = null;
         }
         long endMs = loop.nowMs() + SLICE_MS;
         for (int left = sliceBytes; left > 0 && loop.nowMs() < endMs && !batches.isEmpty(); ) {

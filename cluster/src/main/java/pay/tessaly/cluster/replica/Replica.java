@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.archive.tier.Evictor;
 import pay.tessaly.cluster.archive.upload.ArchiveGate;
 import pay.tessaly.cluster.host.CorruptException;
@@ -92,7 +93,7 @@ final class Replica {
         store.load(damage, this::onLoaded);
     }
 
-    private void onLoaded(byte[] image) {
+    private void onLoaded(Pieces image) {
         var site = new LazyApplier.Site(
                 store.history(),
                 history -> shared.stateMachines().create(reactor.forLeaders(), shard(), history),

@@ -146,7 +146,7 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
         files.write(base.tail().from(), base.tail().records());
         entry = name.entry();
         nextObject = name.log();
-        open(base.historyEnd()).load(new Decoder(base.image()));
+        open(base.historyEnd()).load(base.image().decoder());
     }
 
     /** Every segment is read, but no disk need have room for more than the cluster kept. */
@@ -163,7 +163,7 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
             return;
         }
         M asked = machines.apply(new NoHistory(base.historyEnd()));
-        asked.load(new Decoder(base.image()));
+        asked.load(base.image().decoder());
         ShardHistory.Evictable rule = asked.evictable();
         if (rule != null) {
             saveFetched(fetchedUpTo().orElse(ShardFiles.START));

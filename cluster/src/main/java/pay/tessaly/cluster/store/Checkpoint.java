@@ -5,17 +5,19 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.Pieces;
 
 /**
  * A replica at one moment. With the write-ahead log from {@code walPosition} on, it is all that a restart needs.
  *
  * @param image the state machine as of {@code log.applied}, or empty if nothing is applied
  */
-record Checkpoint(long walPosition, long historyEnd, LogState log, byte[] image) implements Encodable {
+record Checkpoint(long walPosition, long historyEnd, LogState log, Pieces image) implements Encodable {
     @Override
     public void write(Encoder out) {
         log.write(out.number(walPosition).number(historyEnd));
-        writeAfterImage(log, out.bytes(image));
+        image.write(out.number(image.size()));
+        writeAfterImage(log, out);
     }
 
     static void writeAfterImage(LogState log, Encoder out) {
@@ -34,7 +36,7 @@ record Checkpoint(long walPosition, long historyEnd, LogState log, byte[] image)
     }
 
     static Checkpoint read(Decoder in) {
-        Checkpoint checkpoint = new Checkpoint(in.number(), in.number(), LogState.read(in), in.bytes());
+        Checkpoint checkpoint = new Checkpoint(in.number(), in.number(), LogState.read(in), Pieces.restOf(in.nested()));
         FeatureLevel level = FeatureLevel.readMark(in);
         if (level.atLeast(FeatureLevel.V0_6)) {
             Arrays.setAll(checkpoint.log.claims, _ -> in.number());

@@ -4,6 +4,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.host.Disk;
 
 /**
@@ -44,25 +45,20 @@ record CheckpointFile(Checkpoint checkpoint, @Nullable Owner owner, HistoryCheck
     }
 
     record Draft(long walPosition, Encoder before, Encoder after, Lineage lineage) {
-        /** The image may be megabytes, which only the worker copies. */
-        void write(Disk disk, int shard, Owner owner, HistoryChecksums.Plain plain, long historyEnd, byte[] image) {
-            Encoder out = new Encoder(before.size() + image.length + (16 << 10));
-            if (plain.equals(HistoryChecksums.Plain.ALL)) {
-                Format.CHECKPOINT.write(disk, Storage.checkpointOf(shard), addCheckpoint(out, historyEnd, image));
-                return;
-            }
-            out.number(owner.clusterId()).text(owner.node()).number(shard);
-            lineage.write(out.number(plain.from()).number(plain.upTo()));
-            Format.CHECKPOINT.write(
-                    disk, Storage.checkpointOf(shard), FeatureLevel.V0_3, addCheckpoint(out, historyEnd, image));
-        }
-
-        private Encoder addCheckpoint(Encoder out, long historyEnd, byte[] image) {
-            return out.number(walPosition)
-                    .number(historyEnd)
-                    .raw(before)
-                    .bytes(image)
-                    .raw(after);
+        /** The image goes to the disk a stretch at a time, so it is never in memory twice. */
+        void write(Disk disk, int shard, Owner owner, HistoryChecksums.Plain plain, long historyEnd, Pieces image) {
+            boolean namesOwner = !plain.equals(HistoryChecksums.Plain.ALL);
+            Pieces payload = Pieces.of(out -> {
+                if (namesOwner) {
+                    out.number(owner.clusterId()).text(owner.node()).number(shard);
+                    lineage.write(out.number(plain.from()).number(plain.upTo()));
+                }
+                image.write(
+                        out.number(walPosition).number(historyEnd).raw(before).number(image.size()));
+                out.raw(after);
+            });
+            Encoder header = Format.CHECKPOINT.header(namesOwner ? FeatureLevel.V0_3 : FeatureLevel.V0_2);
+            disk.replace(Storage.checkpointOf(shard), Pieces.of(out -> payload.writeChecked(out.raw(header))));
         }
     }
 }

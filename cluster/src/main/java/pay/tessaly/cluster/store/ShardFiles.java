@@ -4,6 +4,7 @@ import java.util.Arrays;
 import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Disk;
 
@@ -54,7 +55,7 @@ public record ShardFiles(Disk disk, int shard, int assignment) {
         log.filledAssignment = assignment;
         log.applied = new LogPosition(1, 1);
         Encoder bytes = new Encoder();
-        new Checkpoint(0, historyEnd, log, image).write(bytes);
+        new Checkpoint(0, historyEnd, log, Pieces.of(image)).write(bytes);
         Format.CHECKPOINT.write(disk, Storage.checkpointOf(shard), bytes);
     }
 
@@ -85,7 +86,10 @@ public record ShardFiles(Disk disk, int shard, int assignment) {
                 copies.put(own.fileAt(copies.end()), true);
             }
             copySegmentsTo(target.segments());
-            target.write(checkpoint.image(), checkpoint.historyEnd(), position -> file.read(position, PIECE_BYTES));
+            target.write(
+                    checkpoint.image().toBytes(),
+                    checkpoint.historyEnd(),
+                    position -> file.read(position, PIECE_BYTES));
         } finally {
             file.close();
         }

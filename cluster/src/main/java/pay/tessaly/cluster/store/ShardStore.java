@@ -13,6 +13,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Custody;
@@ -134,11 +135,11 @@ public final class ShardStore {
      *
      * @param known what stopped this replica a moment ago, if anything
      */
-    public void load(@Nullable CorruptException known, Consumer<byte[]> then) {
+    public void load(@Nullable CorruptException known, Consumer<Pieces> then) {
         Owner owner = storage.owner();
         CheckpointFile start = found;
         if (start == null) {
-            Snapshot empty = new Snapshot(LogPosition.EMPTY, QuorumMark.ALL_IN, HistoryFile.START, new byte[0]);
+            Snapshot empty = new Snapshot(LogPosition.EMPTY, QuorumMark.ALL_IN, HistoryFile.START, Pieces.EMPTY);
             jobs.run(() -> startEmpty(owner), () -> restartFrom(empty, then));
             return;
         }
@@ -190,7 +191,7 @@ public final class ShardStore {
         stored = storage.openHistory(shard, checksums);
     }
 
-    private void prepare(Checkpoint start, Consumer<byte[]> then) {
+    private void prepare(Checkpoint start, Consumer<Pieces> then) {
         jobs.attempt(
                 () -> {
                     file().prepare(start.historyEnd());
@@ -205,7 +206,7 @@ public final class ShardStore {
                 damage -> mend(damage, start, then));
     }
 
-    private void mend(CorruptException damage, Checkpoint start, Consumer<byte[]> then) {
+    private void mend(CorruptException damage, Checkpoint start, Consumer<Pieces> then) {
         if (damage.part() == CorruptException.Part.KEYS) {
             lacksKeys = true;
             keys.start(damage.position(), start.historyEnd(), () -> prepare(start, then));
@@ -215,7 +216,7 @@ public final class ShardStore {
     }
 
     /** Replaces the log and state with a peer's, whose history has been written here already. */
-    public void restartFrom(Snapshot snapshot, Consumer<byte[]> then) {
+    public void restartFrom(Snapshot snapshot, Consumer<Pieces> then) {
         state.unapplied.clear();
         state.committedIndex = 0;
         state.applied = snapshot.applied();
@@ -228,7 +229,7 @@ public final class ShardStore {
         save(snapshot, indexing, () -> {
             wal.note(shard, state.tail());
             history = new History(file(), jobs, snapshot.historyEnd(), new PageWaits(loop), fetched);
-            then.accept(snapshot.image());
+            then.accept(snapshot.pieces());
         });
     }
 
@@ -299,8 +300,8 @@ public final class ShardStore {
     }
 
     public Snapshot snapshot(Encodable machine) {
-        byte[] image = Images.encode(machine, imageBytes);
-        imageBytes = image.length;
+        Pieces image = Images.of(machine);
+        imageBytes = image.size();
         return new Snapshot(state.applied, state.appliedMark, history().end(), image);
     }
 
@@ -387,13 +388,13 @@ public final class ShardStore {
     }
 
     private void save(Snapshot snapshot, Runnable indexing, Runnable then) {
-        save(CheckpointFile.draft(wal.end(), state), snapshot.historyEnd(), snapshot.image(), indexing, then);
+        save(CheckpointFile.draft(wal.end(), state), snapshot.historyEnd(), snapshot.pieces(), indexing, then);
     }
 
-    private void save(CheckpointFile.Draft draft, long historyEnd, byte[] image, Runnable indexing, Runnable then) {
+    private void save(CheckpointFile.Draft draft, long historyEnd, Pieces image, Runnable indexing, Runnable then) {
         saving = true;
-        imageBytes = image.length;
-        checkpointBytes = image.length;
+        imageBytes = image.size();
+        checkpointBytes = image.size();
         long position = draft.walPosition();
         Owner owner = storage.owner();
         jobs.run(

@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Custody;
@@ -26,7 +27,7 @@ class LazyApplierTest {
     private final Custody custody = new Custody(loop, background::add);
     private final List<Recorder> machines = new ArrayList<>();
     private final LazyApplier applier = new LazyApplier(
-            new LazyApplier.Site(new NoHistory(0), Recorder::new, custody, () -> true), new byte[0], true, 16 << 20);
+            new LazyApplier.Site(new NoHistory(0), Recorder::new, custody, () -> true), Pieces.EMPTY, true, 16 << 20);
     private int committed;
     private int damaged = -1;
 
@@ -151,7 +152,7 @@ class LazyApplierTest {
         List<List<Integer>> seen = new ArrayList<>();
         commitKilobytes(10);
         applier.take(image -> {
-            seen.add(new Decoder(image).list(Decoder::count));
+            seen.add(image.decoder().list(Decoder::count));
             seen.add(List.copyOf(applied()));
         });
         commitKilobytes(100);

@@ -22,6 +22,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.io.FileDisk;
 
@@ -234,7 +235,7 @@ class WalTest {
     private LogState replay(LogSummary summary) {
         LogState state = new LogState();
         LogReplay replay = new LogReplay(summary);
-        replay.add(0, new Checkpoint(0, 0, state, new byte[0]));
+        replay.add(0, new Checkpoint(0, 0, state, Pieces.EMPTY));
         new LogReader(disk, owner.logId(), 0, replay).recover(summary);
         replay.finish();
         return state;

@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.host.Disk;
 
 /** A data folder in the heap, so that a rehearsal neither takes a real disk's time nor leaves anything on it. */
@@ -33,9 +34,9 @@ final class HeapDisk implements Disk {
     }
 
     @Override
-    public void replace(String name, byte[] content) {
+    public void replace(String name, Pieces content) {
         var file = new HeapFile();
-        file.write(0, content, content.length);
+        content.forEachStretch(file::write);
         files.put(name, file);
     }
 

@@ -370,6 +370,11 @@ public final class Checkout implements Saga {
     }
 
     @Override
+    public int mostBytes() {
+        return CheckoutSize.mostBytes(id, order);
+    }
+
+    @Override
     public boolean mayBePacked() {
         return unposted == 0 && (phase != Phase.CAPTURING || changedAtMs - createdAtMs > QUICK_GATEWAY_MS);
     }

@@ -322,7 +322,11 @@ public final class Order implements Encodable {
 
     /** As {@link Encoder#nested} would. */
     void writeNested(Encoder out) {
-        write(out.number((long) to - from));
+        out.number(formBytes()).share(formBytes(), this);
+    }
+
+    int formBytes() {
+        return to - from;
     }
 
     public String shopper() {

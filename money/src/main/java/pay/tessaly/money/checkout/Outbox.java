@@ -137,14 +137,15 @@ public final class Outbox implements Encodable {
 
     @Override
     public void write(Encoder out) {
-        queues.forEach(queue ->
-                EncodedEntries.write(queue.entries.copy(0, queue.entries.size()), out.number(queue.acknowledged)));
+        queues.forEach(queue -> queue.entries.write(out.number(queue.acknowledged)));
     }
 
     void load(Decoder in) {
         for (Backlog queue : queues) {
             queue.acknowledged = in.number();
-            in.list(Entry::read).forEach(entry -> add(entry, null));
+            for (int left = in.count(); left > 0; left--) {
+                add(Entry.read(in), null);
+            }
         }
     }
 

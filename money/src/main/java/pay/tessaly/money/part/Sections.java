@@ -19,9 +19,7 @@ public final class Sections {
     public static void write(List<Part> parts, FeatureLevel level, Encoder out, BiConsumer<Part, Encoder> content) {
         for (Part part : existingAt(level, parts)) {
             if (level.atLeast(TAGGED_SINCE)) {
-                int start = out.number(part.tag().number()).fixed32(0).size();
-                content.accept(part, out);
-                out.fixed32At(start - Integer.BYTES, out.size() - start);
+                out.number(part.tag().number()).nested32(to -> content.accept(part, to));
             } else {
                 content.accept(part, out);
             }

@@ -2,13 +2,29 @@ package pay.tessaly.money.saga;
 
 /** What a refund and a payout share: one gateway operation, and the times at which they began and ended. */
 public abstract class OneStepSaga implements Saga {
+    /** Of its objects, its key and its place in the shard's map. */
+    private static final int OBJECT_BYTES = 500;
+
+    /** Its texts are in its objects, in its entries and in an image. */
+    private static final int COPIES = 3;
+
     protected final long createdAtMs;
     protected Step step = new Step();
     protected GatewayNumber gateway = GatewayNumber.BY_HASH;
     protected long finishedAtMs = FinishTime.UNKNOWN;
 
+    private int mostBytes;
+
     protected OneStepSaga(long createdAtMs) {
         this.createdAtMs = createdAtMs;
+    }
+
+    @Override
+    public int mostBytes() {
+        if (mostBytes == 0) {
+            mostBytes = OBJECT_BYTES + COPIES * toBytes().length;
+        }
+        return mostBytes;
     }
 
     /** Its creation. */

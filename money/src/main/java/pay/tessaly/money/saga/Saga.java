@@ -17,6 +17,12 @@ public interface Saga extends Encodable, Reply {
 
     boolean isFinal();
 
+    /**
+     * The most heap that it takes on a replica at any time until it ends, with the entries that it will owe and its part of an image.
+     * It never changes.
+     */
+    int mostBytes();
+
     /** Whether it will be left alone for a while. If so, each look-up gives a new copy. */
     default boolean mayBePacked() {
         return false;

@@ -30,6 +30,7 @@ public final class Sagas<S extends Saga> implements Encodable {
     private final int kind;
     private final BiFunction<String, Decoder, S> reader;
     private boolean parks;
+    private long mostBytes;
 
     /** Completes the sagas that were written to the history before this position, by a release that kept less in them. */
     private Consumer<S> completeOld = _ -> {};
@@ -105,8 +106,11 @@ public final class Sagas<S extends Saga> implements Encodable {
 
     /** The open sagas that aren't parked. It unpacks them all, so it is slow on a busy shard. */
     public List<S> open() {
-        return Stream.concat(packed.entries().stream().map(each -> reader.apply(each.key(), each.value())), active())
-                .toList();
+        return Stream.concat(unpackAll(), active()).toList();
+    }
+
+    private Stream<S> unpackAll() {
+        return packed.entries().map(each -> reader.apply(each.key(), each.value()));
     }
 
     public boolean isOpen(String key) {
@@ -120,6 +124,11 @@ public final class Sagas<S extends Saga> implements Encodable {
     /** Without the parked ones. */
     public int openCount() {
         return active.size() + packed.size();
+    }
+
+    /** The sum of {@link Saga#mostBytes}, without the parked ones. */
+    public long mostBytes() {
+        return mostBytes;
     }
 
     /** The open sagas that are neither packed nor parked. */
@@ -145,6 +154,7 @@ public final class Sagas<S extends Saga> implements Encodable {
             if (!isInMemory(item.key()) && isOwn.test(item.key())) {
                 S saga = reader.apply(item.key(), item.value());
                 active.put(item.key(), saga);
+                mostBytes += saga.mostBytes();
                 parked.countWoken();
                 effects.changed(saga);
             }
@@ -181,7 +191,7 @@ public final class Sagas<S extends Saga> implements Encodable {
                 .filter(saga -> isGiven.test(saga.key()))
                 .sorted(Comparator.comparing(Saga::key))
                 .toList();
-        given.forEach(saga -> evict(saga.key()));
+        given.forEach(this::evict);
         out.list(given, (saga, to) -> saga.write(to.text(saga.key())));
     }
 
@@ -215,7 +225,10 @@ public final class Sagas<S extends Saga> implements Encodable {
 
     private void store(S saga, boolean isNew) {
         boolean onDisk = saga.isFinal() || (parks && saga.isIdle());
-        boolean wasInMemory = onDisk ? evict(saga.key()) : keep(saga);
+        boolean wasInMemory = onDisk ? evict(saga) : keep(saga);
+        if (!onDisk && !wasInMemory) {
+            mostBytes += saga.mostBytes();
+        }
         if (!wasInMemory && !isNew && parked.contains(saga.key())) {
             parked.countWoken();
         }
@@ -227,8 +240,10 @@ public final class Sagas<S extends Saga> implements Encodable {
     }
 
     /** Returns whether it was in memory. */
-    private boolean evict(String key) {
-        return active.remove(key) != null || packed.remove(key);
+    private boolean evict(S saga) {
+        boolean wasInMemory = active.remove(saga.key()) != null || packed.remove(saga.key());
+        mostBytes -= wasInMemory ? saga.mostBytes() : 0;
+        return wasInMemory;
     }
 
     /** Returns whether it was in memory already. */
@@ -251,6 +266,8 @@ public final class Sagas<S extends Saga> implements Encodable {
     public void load(Decoder in) {
         in.list(from -> reader.apply(from.text(), from)).forEach(saga -> active.put(saga.key(), saga));
         packed.load(in);
+        mostBytes =
+                Stream.concat(unpackAll(), active()).mapToLong(Saga::mostBytes).sum();
         if (parks) {
             parked.load(in);
         }

@@ -14,6 +14,11 @@ import pay.tessaly.money.ledger.Desk;
 class ParkedSagasTest {
     private record Job(String key, long dueMs, boolean isIdle, boolean isFinal) implements Saga {
         @Override
+        public int mostBytes() {
+            return 100;
+        }
+
+        @Override
         public void forEachOpenCall(Consumer<GatewayCall> action) {}
 
         @Override

@@ -6,6 +6,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.store.Lineage;
 import pay.tessaly.cluster.store.LogPosition;
 
@@ -16,7 +17,7 @@ import pay.tessaly.cluster.store.LogPosition;
  * @param lineage ends at the last entry that the image has
  * @param tail the history from the end of the segments below to where it ended at that entry
  */
-public record Base(Lineage lineage, byte[] image, Segment tail) implements Encodable {
+public record Base(Lineage lineage, Pieces image, Segment tail) implements Encodable {
     /** @param log the shard's later entries are in this object and the ones after it. At least one of them is stored before the base */
     public record Name(int shard, long entry, LogObject.Name log) implements Encodable {
         public String in(Names.Epoch epoch) {
@@ -53,12 +54,13 @@ public record Base(Lineage lineage, byte[] image, Segment tail) implements Encod
     @Override
     public void write(Encoder out) {
         lineage.write(FeatureLevel.V0_5.writeMark(out));
-        tail.write(out.bytes(image));
+        image.write(out.number(image.size()));
+        tail.write(out);
     }
 
     /** @throws MalformedException also if a later release wrote it */
     public static Base read(Decoder in) {
         FeatureLevel.readMark(in);
-        return new Base(Lineage.read(in), in.bytes(), Segment.read(in));
+        return new Base(Lineage.read(in), Pieces.restOf(in.nested()), Segment.read(in));
     }
 }

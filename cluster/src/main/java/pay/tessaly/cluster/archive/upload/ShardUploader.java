@@ -4,6 +4,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.archive.layout.Base;
 import pay.tessaly.cluster.archive.layout.LogObject;
 import pay.tessaly.cluster.archive.layout.Segment;
@@ -222,7 +223,8 @@ public final class ShardUploader implements Uploader {
         readHistory(
                 snapshot.historyEnd(),
                 tail -> offReactor(
-                        new Base(lineage, snapshot.image(), tail)::toBytes,
+                        () -> Pieces.of(new Base(lineage, snapshot.pieces(), tail))
+                                .toBytes(),
                         content -> isFounded.thenRun(() -> loop.execute(() ->
                                 calls.put(name.in(uplink.epoch()), content, () -> onBase(continued, name, madeMs))))));
     }

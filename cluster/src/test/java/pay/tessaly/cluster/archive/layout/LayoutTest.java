@@ -2,11 +2,13 @@ package pay.tessaly.cluster.archive.layout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.store.Lineage;
@@ -47,7 +49,8 @@ class LayoutTest {
     @Test
     void objectsReadBack() {
         var position = new LogPosition(3, 40);
-        var base = new Base(new Lineage(List.of(), position), new byte[] {1}, new Segment(20, new byte[] {2, 3}));
+        var base = new Base(
+                new Lineage(List.of(), position), Pieces.of(new byte[] {1}), new Segment(20, new byte[] {2, 3}));
         var log = new LogObject(
                 1_800_000_000_000L,
                 9,
@@ -58,6 +61,7 @@ class LayoutTest {
 
         assertThat(Base.read(new Decoder(base.toBytes())))
                 .usingRecursiveComparison()
+                .withEqualsForType((one, other) -> Arrays.equals(one.toBytes(), other.toBytes()), Pieces.class)
                 .isEqualTo(base);
         assertThat(base.historyEnd()).isEqualTo(22);
         assertThat(LogObject.read(new Decoder(log.toBytes())))

@@ -14,6 +14,7 @@ import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.host.Disk;
 
 /** A data folder that keeps no more than {@link Disk} promises. */
@@ -167,10 +168,10 @@ public final class MemoryDisk implements Disk {
     }
 
     @Override
-    public void replace(String name, byte[] content) {
+    public void replace(String name, Pieces content) {
         waitForDevice();
         MemoryFile file = new MemoryFile();
-        file.write(0, content, content.length);
+        content.forEachStretch(file::write);
         file.sync();
         files.put(name, file);
         identities.put(name, ++lastIdentity);
