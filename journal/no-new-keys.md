@@ -40,5 +40,7 @@ leader, unless it opened in the last seconds, because a new leader allows an hou
 **Left as it was.** Where a gateway doesn't list an authorization's captures, a capture still takes a new key after the long proof.
 A checkout must end in its minute, and such a gateway is the only one at which that proof rests on the search.
 
+Release 0.8.0 ended both exceptions: [that capture's](bugs/hidden-pending-capture-is-made-twice.md), and [the restored cluster's](bugs/restore-sends-forgotten-refund-key.md).
+
 **Test.** `CallSafetyTest`, `GivenUpCallsTest`, and `UnknownTransfers`, which watches every suite and plays the operator only where
 the rule calls for one. Its planted bugs are `new-key-unclosed` and `expired-key-sent`, which 30 seeds of `faults` missed and the suite `expired-keys` finds.

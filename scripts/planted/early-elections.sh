@@ -15,6 +15,6 @@ plant every-closing-believed false-alarms:6 raft/LeaderWatch 'loop.nowMs() - clo
 plant slow-followers-depose false-alarms:22 raft/Consensus 'patience.onFollowersSlow();' ''
 
 # Taking over open calls.
-plant every-call-is-young aged-calls:3 gateway/CallSafety 'unusedMs + Math.min(replayWindowMs, MAX_REPLAY_WINDOW_MS)' 'Long.MAX_VALUE'
+plant every-call-is-young aged-calls:3 gateway/CallSafety 'unusedMs + Math.min(bounds.replayWindowMs(), MAX_REPLAY_WINDOW_MS)' 'Long.MAX_VALUE'
 plant dates-not-compared aged-calls:1 gateway/KeyAges 'dateMs > bound.latestDateMs' true
 plant unbriefed-captures-unused early-captures:10 gateway/InFlightCall ' && !doubt().wasUnanswered()' ' && false'

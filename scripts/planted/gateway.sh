@@ -26,7 +26,7 @@ plant unconfirmed-reads stale-leader:1 replica/ProposalBatcher 'reads.add(new Re
 plant replay-forgotten-key broken-bounds gateway/CallSafety 'case LookingUp _, GivenUp _ -> false' 'case LookingUp _ -> true; case GivenUp _ -> false' \
   'nowMs < untilMs' true
 plant never-give-up rejections:1 gateway/HttpGateway 'yield GatewayResult.Nothing.REJECTED' 'yield GatewayResult.Nothing.NO_ANSWER'
-plant give-up-unproved rejections:1 gateway/CallSafety 'use.lastSentMs() + profile.inFlightMs() + lagMs()' 'use.lastSentMs()'
+plant give-up-unproved rejections:1 gateway/KeyBounds 'use.lastSentMs() + profile.inFlightMs() + lagMs()' 'use.lastSentMs()'
 plant adopt-any-amount rejections:1 gateway/HttpAnswers 'Fingerprint.SHARED.of(operation) == fingerprint' true
 plant refuse-when-unsure faults:34 route/Router 'call.undecided > 0' false
 plant not-found-when-unsure overtaken-cancel:1 route/Router 'call.undecided > 1' false
@@ -34,8 +34,8 @@ plant not-found-when-unsure overtaken-cancel:1 route/Router 'call.undecided > 1'
 # A gateway that breaks its word.
 plant trust-any-500 broken-bounds gateway/HttpGateway 'HttpAnswers.isGatewaysOwnError(response.body())' true
 plant believe-any-answer broken-bounds:12 gateway/HttpAnswers 'fingerprint.of(operation) == expected ?' 'true ?'
-plant new-key-unclosed faults:89 gateway/CallSafety 'return !canPayTwice;' 'return true;'
-plant expired-key-sent expired-keys:1 gateway/CallSafety 'canPayTwice && isInDoubt' false
+plant new-key-unclosed faults:89 gateway/CallSafety 'return !bounds.canPayTwice();' 'return true;'
+plant expired-key-sent expired-keys:1 gateway/KeyBounds 'canPayTwice() && isInDoubt' false
 plant trust-key-ttl broken-bounds gateway/CallSafety 'GatewayProfile.TOLERATED_KEY_TTL_MS / 2' 86_400_000
 plant search-for-capture broken-bounds:6 gateway/HttpGateway 'profile().needsSearch(call.ref().kind())' true
 plant keep-spare-hold broken-bounds:3 gateway/HoldSearch '!spare.isEmpty()' false
@@ -43,14 +43,14 @@ plant forget-first-reversal broken-bounds:19 gateway/InFlightCall 'made && made.
 plant ignore-dropped-keys broken-bounds:3 gateway/CallDispatcher 'inFlightCall.mayHaveRunTwice()' false
 plant prove-again-after-crash crashed-proofs:1 gateway/LongProofs 'saved != null' false
 plant saved-proof-is-done crashed-proofs:1 gateway/LongProofs 'saved.leftMs() - passedMs' 0
-plant any-refund-is-whole crashed-proofs:1 gateway/CallInDoubt 'dispatcher.longProofs().isWholeReversal(call.ref())' true
+plant any-refund-is-whole crashed-proofs:1 gateway/LongProofs '!isWholeReversal(ref)' false
 plant prove-again handed-proofs-short-keys:4 gateway/Briefings 'briefing.lastEntry() + 1 != leader.firstEntry()' true
 plant handed-proof-is-done handed-proofs:1 gateway/CallSafety 'ending(), proofLeftMs(nowMs)' 'ending(), 0'
 plant forget-never-sent rejections:1 gateway/KeyUse '? Others.NONE_OF_THIS_CLUSTER : others' '? others : others'
 plant look-up-for-ever inherited-queue:1 gateway/InFlightCall 'enqueueAfterLookUp(this)' 'enqueue(this)'
 plant no-canary stuck-calls gateway/CallSafety 'mayHaveRun() && !isFailedByOperator()' false
 plant retry-without-pause faults:3 gateway/CallInDoubt ' && safety.maySend(nowMs)' ''
-plant fail-while-unanswered stuck-calls:1 gateway/CallSafety 'else if (isIrreversible() || !profile.promisesBounds())' 'else if (false)'
+plant fail-while-unanswered stuck-calls:1 gateway/CallSafety 'else if (bounds.isIrreversible() || !profile().promisesBounds())' 'else if (false)'
 
 # Calls that rest as rows.
 plant resting-success-forgotten faults:2 gateway/RestingCalls 'call.restoreSuccess(new Text(operation, 0, operation.length));' ''

@@ -1,8 +1,10 @@
 package pay.tessaly.api.backup;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
@@ -36,8 +38,6 @@ import pay.tessaly.money.saga.Transfer;
 /** The calls that open the {@link PayoutGate}. Each can be repeated. */
 public record PayoutOpening(GatewayLinks links, Function<Reactor, Gateways> gateways) {
     private static final int MAX_LISTED = 100;
-    private static final Set<OperationRef.Kind> LISTED_KINDS =
-            Set.of(OperationRef.Kind.PAYOUT, OperationRef.Kind.REFUND, OperationRef.Kind.REVERSAL);
 
     public List<Route> routes() {
         return List.of(
@@ -55,7 +55,7 @@ public record PayoutOpening(GatewayLinks links, Function<Reactor, Gateways> gate
         List<OperationRef> refs = new ArrayList<>();
         for (String reference : listed) {
             OperationRef ref = references.parse(reference);
-            if (ref == null || !LISTED_KINDS.contains(ref.kind())) {
+            if (ref == null || !PayoutGate.LISTED_KINDS.contains(ref.kind())) {
                 throw body.invalid(
                         "references[" + refs.size() + ']',
                         "must be that of a payout or refund of this cluster, as in " + references.cluster()
@@ -63,53 +63,70 @@ public record PayoutOpening(GatewayLinks links, Function<Reactor, Gateways> gate
             }
             refs.add(ref);
         }
-        // To the provider these are refunds. Their checkouts were never sold, and find them by themselves.
-        refs.removeIf(ref -> ref.kind() == OperationRef.Kind.REVERSAL);
-        Runnable show = () -> exchange.json(200, json -> json.writeNumberProperty("booked", refs.size()));
-        if (!isWaiting(exchange) && RecoveryStage.of(exchange.placement()) == RecoveryStage.LIVE) {
-            throw Problem.notFound("this cluster isn't recovering from a restore");
-        }
+        boolean isWaiting = isWaiting(exchange);
+        RestoreRoutes.requireEverRestored(exchange);
         long wallMs = exchange.reactor().loop().wallMs();
+        Set<OperationRef> booked = new HashSet<>();
+        Runnable show = () -> exchange.json(200, json -> json.writeNumberProperty("booked", booked.size()));
+        Runnable saveListing = () -> new DirectoryWrites(exchange)
+                .revise(PayoutGate.PREFIX, _ -> PayoutGate.listed(wallMs), () -> exchange.onceSpread(show));
         Fanout.forEach(
                 refs,
-                (ref, done) -> book(exchange, ref, done),
-                () -> new DirectoryWrites(exchange)
-                        .revise(PayoutGate.PREFIX, _ -> PayoutGate.listed(wallMs), () -> exchange.onceSpread(show)));
+                (ref, done) -> search(exchange, ref, shown -> book(exchange, ref, shown, booked, done)),
+                isWaiting ? saveListing : show);
     }
 
-    private void book(Exchange exchange, OperationRef ref, Runnable done) {
+    private void search(Exchange exchange, OperationRef ref, Consumer<GatewayOperation> then) {
         new EveryGateway(gateways.apply(exchange.reactor()), true)
                 .search(
                         ref,
-                        (result, found) -> exchange.run(() -> {
-                            GatewayOperation shown = found.stream()
-                                    .max(GatewayOperation.FURTHEST_LAST)
-                                    .orElseThrow(() -> result == GatewayResult.Nothing.NOT_FOUND
-                                            ? new Problem(
-                                                    409,
-                                                    "not_shown",
-                                                    "no gateway shows the " + Json.name(ref.kind()) + ' '
-                                                            + Saga.key(ref.owner(), ref.part()))
-                                            : Problem.unavailable("a gateway's search doesn't answer"));
-                            if (shown.traceStatus() == Trace.Status.DECLINED) {
-                                done.run();
-                                return;
-                            }
-                            Transfer taken = ref.kind() == OperationRef.Kind.PAYOUT
-                                    ? new LedgerCommand.PayOut(
-                                            ref.owner(), ref.part(), shown.currency(), shown.amount())
-                                    : new CheckoutCommand.AskRefund(ref.owner(), ref.part(), "", shown.amount());
-                            Shard owner = exchange.placement().owner(ShardKinds.of(ref), ref.owner());
-                            Runnable save = () -> exchange.write(
-                                    owner, ResentPayments.booking(exchange, taken, shown), _ -> done.run());
-                            if (ref.kind() == OperationRef.Kind.PAYOUT) {
-                                save.run();
-                            } else {
-                                // Without its sale, a refund overstates no balance.
-                                ResentPayments.ifUnknown(
-                                        exchange, owner, new Query.Find(ref.owner(), Query.Until.NOW, 0), save, done);
-                            }
-                        }));
+                        (result, found) -> exchange.run(() -> then.accept(found.stream()
+                                .max(GatewayOperation.FURTHEST_LAST)
+                                .orElseThrow(() -> result == GatewayResult.Nothing.NOT_FOUND
+                                        ? new Problem(409, "not_shown", "no gateway shows the " + nameOf(ref))
+                                        : Problem.unavailable("a gateway's search doesn't answer")))));
+    }
+
+    private static void book(
+            Exchange exchange, OperationRef ref, GatewayOperation shown, Set<OperationRef> booked, Runnable done) {
+        // A reversal's checkout was never sold, and finds it by itself now that the search shows it.
+        if (shown.traceStatus() == Trace.Status.DECLINED || ref.kind() == OperationRef.Kind.REVERSAL) {
+            done.run();
+            return;
+        }
+        Transfer taken = ref.kind() == OperationRef.Kind.PAYOUT
+                ? new LedgerCommand.PayOut(ref.owner(), ref.part(), shown.currency(), shown.amount())
+                : new CheckoutCommand.AskRefund(ref.owner(), ref.part(), "", shown.amount());
+        Shard owner = exchange.placement().owner(ShardKinds.of(ref), ref.owner());
+        Runnable count = () -> {
+            booked.add(ref);
+            done.run();
+        };
+        Runnable save = RecoveryStage.of(exchange.placement()) == RecoveryStage.LIVE
+                ? () -> requireKnown(exchange, owner, ref, count)
+                : () -> exchange.write(owner, ResentPayments.booking(exchange, taken, shown), _ -> count.run());
+        if (ref.kind() == OperationRef.Kind.PAYOUT) {
+            save.run();
+        } else {
+            // Without its sale, a refund overstates no balance.
+            ResentPayments.ifUnknown(exchange, owner, new Query.Find(ref.owner(), Query.Until.NOW, 0), save, done);
+        }
+    }
+
+    /** After the finish, a payment that is booked would be sent with no search before it. */
+    private static void requireKnown(Exchange exchange, Shard owner, OperationRef ref, Runnable then) {
+        var find = new Query.Find(Saga.key(ref.owner(), ref.part()), Query.Until.NOW, 0);
+        ResentPayments.ifUnknown(exchange, owner, find, then, () -> {
+            throw new Problem(
+                    409,
+                    "restore_finished",
+                    "the restore is finished, so the list's pending " + nameOf(ref)
+                            + " can't be booked; hold its seller's payouts until it has opened a break, and resolve that");
+        });
+    }
+
+    private static String nameOf(OperationRef ref) {
+        return Json.name(ref.kind()) + ' ' + Saga.key(ref.owner(), ref.part());
     }
 
     private void open(Exchange exchange) {
@@ -119,7 +136,7 @@ public record PayoutOpening(GatewayLinks links, Function<Reactor, Gateways> gate
         }
         Runnable show = () -> exchange.json(200, json -> RestoreRoutes.writeStage(exchange, json));
         if (!isWaiting(exchange)) {
-            show.run();
+            new OldNodes(links).check(exchange, body, show);
             return;
         }
         long listedAtMs = PayoutGate.listedAtMs(exchange.placement())

@@ -106,9 +106,7 @@ public final class RestoreRoutes {
 
     /** By this call an operator says which gateways the lost cluster had. */
     private static void confirmGateways(Exchange exchange) {
-        if (stage(exchange) == RecoveryStage.LIVE) {
-            requireRestored(exchange);
-        }
+        requireEverRestored(exchange);
         Fields body = exchange.body(Set.of("names"));
         GatewayRoster roster = GatewayRoster.of(exchange.placement());
         List<GatewayEntry> unnamed = new ArrayList<>(roster.all());
@@ -131,11 +129,13 @@ public final class RestoreRoutes {
                     "must list every gateway, retired ones too, and lacks "
                             + unnamed.getFirst().name());
         }
-        new DirectoryWrites(exchange)
-                .revise(
-                        GatewayEntry.PREFIX,
-                        _ -> LaterGateways.NAMED,
-                        () -> exchange.onceSpread(() -> exchange.json(200, json -> writeStage(exchange, json))));
+        Runnable show = () -> exchange.json(200, json -> writeStage(exchange, json));
+        if (stage(exchange) == RecoveryStage.LIVE) {
+            show.run();
+        } else {
+            new DirectoryWrites(exchange)
+                    .revise(GatewayEntry.PREFIX, _ -> LaterGateways.NAMED, () -> exchange.onceSpread(show));
+        }
     }
 
     private static void book(Exchange exchange) {
@@ -274,6 +274,13 @@ public final class RestoreRoutes {
         }
         if (stage(exchange) == RecoveryStage.LIVE) {
             throw Problem.notFound("this cluster isn't recovering from a restore");
+        }
+    }
+
+    /** A step that is repeated after the finish still has its input checked. */
+    static void requireEverRestored(Exchange exchange) {
+        if (stage(exchange) == RecoveryStage.LIVE && !RecoveryStage.hasOutwaited(exchange.placement())) {
+            requireRestored(exchange);
         }
     }
 

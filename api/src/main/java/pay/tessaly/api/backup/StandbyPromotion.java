@@ -38,8 +38,13 @@ record StandbyPromotion(ArchiveControl archive, OldNodes oldNodes, UnarchivedPay
                     exchange,
                     body,
                     () -> new DirectoryWrites(exchange).remove(OldNodes.UNFENCED, () -> exchange.onceSpread(then)));
+        } else if (body.flag("recover") && RecoveryStage.of(exchange.placement()) == RecoveryStage.LIVE) {
+            throw new Problem(
+                    409,
+                    "restore_finished",
+                    "this cluster is live, so no recovery can begin; pause payouts, and see what `tpay reconcile` finds");
         } else {
-            then.run();
+            oldNodes.check(exchange, body, then);
         }
     }
 

@@ -44,6 +44,10 @@ record ProfileChecks(Adapter adapter, Sandbox sandbox, int samples, long watchMs
     }
 
     Finding listsCaptures() {
+        if (profile().canCaptureTwice()) {
+            return Finding.limited(
+                    "it lists no captures and closes no keys, so a capture whose outcome is unknown may need an operator");
+        }
         if (!profile().listsCaptures()) {
             return UNBOUNDED;
         }

@@ -7,8 +7,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import pay.tessaly.cli.remote.RemoteCommand;
+import pay.tessaly.engine.gateway.References;
+import pay.tessaly.engine.recovery.PayoutGate;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -37,7 +40,7 @@ public final class OpenPayoutsCommand extends RemoteCommand implements Callable<
             required = true,
             paramLabel = "FILE",
             description =
-                    "The reference of each payout and refund that the providers show as pending, one a line. It may be empty, and may have others too.")
+                    "The reference of each payout and refund that the providers show as pending, one a line. It may be empty. Run the command again for each further list.")
     private Path pending;
 
     @Mixin
@@ -46,23 +49,22 @@ public final class OpenPayoutsCommand extends RemoteCommand implements Callable<
     @Override
     public Integer call() throws InterruptedException {
         Map<String, Object> proof = oldNodes.required();
-        List<String> references = ReferenceFile.read(pending);
-        if (remote().find(RESTORE).path("payouts_wait").asBoolean(false)) {
-            remote().call("POST", RESTORE + "/gateways", fields("names", gateways));
-            awaitRereading();
-            // An empty list is sent too.
-            for (int from = 0; from == 0 || from < references.size(); from += REFERENCES_A_CALL) {
-                List<String> some = references.subList(from, Math.min(references.size(), from + REFERENCES_A_CALL));
-                remote().call("POST", RESTORE + "/pending", fields("references", some.isEmpty() ? null : some));
-            }
-        }
+        List<String> references = readPending();
+        remote().call("POST", RESTORE + "/gateways", fields("names", gateways));
+        awaitRereading();
+        int booked = book(references);
         JsonNode answer = remote().call("POST", RESTORE + "/payouts", proof);
         boolean isPaused = remote().get("/v1/intake").path("payouts").asString().equals("paused");
         output.say(
-                answer,
-                isPaused
-                        ? "The restore no longer keeps payouts back, but they are still paused. See `tpay resume payouts`."
-                        : "Payouts are open.");
+                answer.asObject().put("booked", booked),
+                "%d of the %d listed payouts and refunds are booked.%s\n%s"
+                        .formatted(
+                                booked,
+                                references.size(),
+                                booked < references.size() ? " The others have failed, or belong to no sale." : "",
+                                isPaused
+                                        ? "The restore no longer keeps payouts back, but they are still paused. See `tpay resume payouts`."
+                                        : "Payouts are open."));
         if (answer.path("stage").asString().equals("live")
                 && !remote().get("/v1/era").path("era").asString().isEmpty()) {
             System.err.println(RecoverCommand.describeVoided(new HoldVoiding(remote()).ofAllOpen()));
@@ -70,8 +72,30 @@ public final class OpenPayoutsCommand extends RemoteCommand implements Callable<
         return 0;
     }
 
+    private List<String> readPending() throws InterruptedException {
+        var own = new References(remote().get("/v1/cluster").path("cluster").asString());
+        return ReferenceFile.read(
+                pending,
+                reference -> Optional.ofNullable(own.parse(reference))
+                        .filter(ref -> PayoutGate.LISTED_KINDS.contains(ref.kind()))
+                        .isPresent(),
+                "of a payout or refund of this cluster, as in " + own.cluster() + ":p:SELLER:ID:1");
+    }
+
+    /** An empty list is sent too. */
+    private int book(List<String> references) throws InterruptedException {
+        int booked = 0;
+        for (int from = 0; from == 0 || from < references.size(); from += REFERENCES_A_CALL) {
+            List<String> some = references.subList(from, Math.min(references.size(), from + REFERENCES_A_CALL));
+            booked += remote().call("POST", RESTORE + "/pending", fields("references", some.isEmpty() ? null : some))
+                    .path("booked")
+                    .asInt();
+        }
+        return booked;
+    }
+
     private void awaitRereading() throws InterruptedException {
-        for (int polls = 0; remote().get(RESTORE).path("rereading_shards").asInt(0) > 0; polls++) {
+        for (int polls = 0; remote().find(RESTORE).path("rereading_shards").asInt(0) > 0; polls++) {
             if (polls == 0) {
                 System.err.println(
                         "Waiting: old operations are being read again, to find those that failed after the backup");

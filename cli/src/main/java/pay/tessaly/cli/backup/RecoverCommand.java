@@ -98,6 +98,7 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         }
         List<String> listed = holds == null ? null : ReferenceFile.read(holds);
         if (finish && failing.isEmpty() && isFinished()) {
+            nameGateways();
             int voided = voidLostHolds(listed);
             output.say(
                     JsonNodeFactory.instance.objectNode().put("stage", "live").put("voided", voided),
@@ -107,9 +108,7 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         if (remote().get(RESTORE).path("stage").asString().equals("standby")) {
             throw new CommandFailure("stop the original for good, and run `tpay promote` first");
         }
-        if (!gateways.isEmpty()) {
-            remote().call("POST", RESTORE + "/gateways", fields("names", gateways));
-        }
+        nameGateways();
         // A wrong id ends the command before any wait.
         fail();
         await("caught_up", "the gateway's feed, and its record of open checkouts and payout runs, are being read");
@@ -141,6 +140,12 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         });
         output.say(report, describe(report));
         return 0;
+    }
+
+    private void nameGateways() throws InterruptedException {
+        if (!gateways.isEmpty()) {
+            remote().call("POST", RESTORE + "/gateways", fields("names", gateways));
+        }
     }
 
     private int voidLostHolds(@Nullable List<String> listed) throws InterruptedException {

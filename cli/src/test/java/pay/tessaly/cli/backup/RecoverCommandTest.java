@@ -5,11 +5,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.cli.Main;
@@ -84,6 +87,21 @@ class RecoverCommandTest {
 
         assertThat(said.lines()).contains(line);
         assertThat(methods).containsOnly("GET");
+    }
+
+    @Test
+    void aListIsSentThoughThePayoutsAreOpen(@TempDir Path folder) throws IOException, InterruptedException {
+        Path list = Files.writeString(folder.resolve("list"), "shop:p:bo:p-1:1\n");
+        List<String> sent = new CopyOnWriteArrayList<>();
+
+        String said = run("open-payouts --gateways=a --old-nodes-destroyed --pending=" + list, 0, exchange -> {
+            sent.add(new String(exchange.getRequestBody().readAllBytes(), UTF_8));
+            StubNode.answer(exchange, 200, """
+                    {"cluster": "shop", "stage": "searching", "payouts_wait": false, "payouts": "open", "booked": 1}""");
+        });
+
+        assertThat(sent).anyMatch(body -> body.contains("shop:p:bo:p-1:1"));
+        assertThat(said).contains("1 of the 1 listed payouts and refunds are booked.");
     }
 
     /** One call is given up after 20 s. */

@@ -20,7 +20,16 @@ class ReferenceFileTest {
     private Path folder;
 
     @ParameterizedTest
-    @ValueSource(strings = {"%s\n%s", "\uFEFF%s\r\n%s\r\n", "\"%s\"\n\"%s\"\n", "\n %s \n\n,\n%s,\n", "%s\r%s\r"})
+    @ValueSource(
+            strings = {
+                "%s\n%s",
+                "\uFEFF%s\r\n%s\r\n",
+                "\"%s\"\n\"%s\"\n",
+                "\n %s \n\n,\n%s,\n",
+                "%s\r%s\r",
+                "%s\u00A0\n\uFEFF%s\n",
+                "\uFEFF\"%s\"\n\uFEFF\"%s\"\n"
+            })
     void aListIsReadHoweverItWasSaved(String form) throws IOException {
         Path file = Files.writeString(folder.resolve("list"), form.formatted(PAYOUT, HOLD));
 
@@ -32,6 +41,14 @@ class ReferenceFileTest {
         Path file = Files.writeString(folder.resolve("list"), '\uFEFF' + PAYOUT + "\r\n", UTF_16LE);
 
         assertThat(ReferenceFile.read(file)).containsExactly(PAYOUT);
+    }
+
+    @Test
+    void aReferenceOfAnotherKindIsNamedByItsLine() throws IOException {
+        Path file = Files.writeString(folder.resolve("list"), PAYOUT + "\n\n" + HOLD + '\n');
+
+        assertThatThrownBy(() -> ReferenceFile.read(file, PAYOUT::equals, "of a payout"))
+                .hasMessage(file + ", line 3: the reference must be that of a payout");
     }
 
     @Test

@@ -184,6 +184,17 @@ public final class CallDispatcher {
         takeOver(call, CallSafety.Origin.LOST_CLUSTER);
     }
 
+    /** The same, once all that it made of this kind is in the feed or on an operator's list. So only a look-up is still owed. */
+    public void inheritAccountedFor(GatewayCall call) {
+        takeOver(call.since(loop.wallMs()), CallSafety.Origin.ACCOUNTED_FOR);
+    }
+
+    /** Whether it is a refund, a payout or a partial reversal whose key is too old to be sent again. */
+    public boolean hasLapsedKey(GatewayCall call) {
+        return longProofs.givesUnguarded(call.ref())
+                && mostAgeMs(call.sinceMs()) >= gateways.of(call).safeWindowMs();
+    }
+
     private void takeOver(GatewayCall call, CallSafety.Origin origin) {
         InFlightCall inFlightCall = add(call, origin, mostAgeMs(call.sinceMs()));
         briefings.takenOver(inFlightCall, call.ref());

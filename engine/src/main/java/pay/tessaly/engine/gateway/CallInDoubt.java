@@ -1,5 +1,6 @@
 package pay.tessaly.engine.gateway;
 
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.engine.gateway.CallProgress.Activity;
 import pay.tessaly.engine.metrics.Meters.CallResult;
@@ -58,8 +59,9 @@ final class CallInDoubt {
         this.call = call;
         this.dispatcher = dispatcher;
         scheduler = call.scheduler;
-        boolean canPayTwice = call.givesMoney() && !dispatcher.longProofs().isWholeReversal(call.ref());
-        safety = new CallSafety(scheduler.gateway().profile(), call.kind, canPayTwice, use, scheduler.safeWindowMs());
+        boolean givesUnguarded = call.givesMoney() && dispatcher.longProofs().givesUnguarded(call.ref());
+        safety =
+                new CallSafety(scheduler.gateway().profile(), call.kind, givesUnguarded, use, scheduler.safeWindowMs());
     }
 
     /** For a call whose key this leader was the first to use, at that time. */
@@ -75,17 +77,19 @@ final class CallInDoubt {
         long leftMs = dispatcher.leader().earlierLeaseLeftMs();
         long stoppedMs = dispatcher.loop().nowMs() + leftMs;
         long firstMs = stoppedMs - leftMs - ageMs;
-        boolean isFromEarlierLeader = call.origin == CallSafety.Origin.EARLIER_LEADER;
-        if (isFromEarlierLeader && call.givesMoney()) {
-            firstMs = Math.max(firstMs, dispatcher.unusedUntilMs(terms).orElse(firstMs));
+        OptionalLong unusedUntilMs = call.origin == CallSafety.Origin.EARLIER_LEADER
+                ? dispatcher.unusedUntilMs(terms)
+                : OptionalLong.empty();
+        if (CallSafety.movesMoney(call.kind)) {
+            firstMs = Math.max(firstMs, unusedUntilMs.orElse(firstMs));
         }
         CallInDoubt doubt = new CallInDoubt(call, dispatcher, new KeyUse(call.origin, firstMs, stoppedMs));
         if (terms.isBarred()) {
             doubt.safety.bar(stoppedMs);
         }
         dispatcher.longProofs().resume(terms.ref(), doubt.safety, stoppedMs);
-        if (isFromEarlierLeader && call.isOfSale()) {
-            dispatcher.unusedUntilMs(terms).ifPresent(doubt.safety::wasUnusedUntil);
+        if (call.isOfSale()) {
+            unusedUntilMs.ifPresent(doubt.safety::wasUnusedUntil);
         }
         return doubt;
     }

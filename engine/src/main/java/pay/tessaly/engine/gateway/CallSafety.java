@@ -35,10 +35,9 @@ import pay.tessaly.money.saga.Outcome;
  * <p>For both, an empty search counts only as far as its {@link AbsenceProof} vouches for it.
  *
  * <p>That proof rests on the gateway's time bounds, so it serves only where a wrong proof can't move money twice. A second hold is voided, a second
- * void does nothing, a second reversal of a whole capture is declined, and a capture's look-up doesn't lag. A capture that only the
- * search can show outwaits a search that is far behind.
+ * void does nothing, a second reversal of a whole capture is declined, and a capture's look-up doesn't lag, or else its hold allows no second.
  *
- * <p><b>A refund, a payout or a partial reversal</b> has no such safeguard, and one broken bound would pay it twice. Once a copy may have run,
+ * <p><b>A refund, a payout, a partial reversal or any other capture</b> has no such safeguard, and one broken bound would pay it twice. Once a copy may have run,
  * no empty search gives it a new key or fails it, and its key is sent only while the gateway must still remember it. After that,
  * or after a stored error, it waits until the gateway shows its operation or an operator settles it.
  *
@@ -59,21 +58,17 @@ final class CallSafety {
         NOBODY,
         EARLIER_LEADER,
         /** A cluster that was lost, and which may have used the payment's id for other terms. */
-        LOST_CLUSTER
+        LOST_CLUSTER,
+        /** The same, once all that it made of this kind is in the feed or on an operator's list, which the search has shown. */
+        ACCOUNTED_FOR
     }
 
     private final OperationRef.Kind kind;
 
-    /** Whether it is a refund, a payout or a partial reversal. */
-    private final boolean canPayTwice;
-
     private final KeyUse use;
 
-    /** For this long after the key's first use, a copy arrives before the key is forgotten. */
-    private long replayWindowMs;
-
-    /** The weakest that has been in force since the call was taken on. */
-    private GatewayProfile profile;
+    /** By the weakest profile that has been in force since the call was taken on. */
+    private KeyBounds bounds;
 
     private CallState state = new LookingUp();
     private Doubt doubt = Doubt.NONE;
@@ -82,17 +77,20 @@ final class CallSafety {
     private boolean isLongUnseen;
 
     /** It starts with a look-up or a closing, unless {@link #firstUsed} follows. */
-    CallSafety(GatewayProfile profile, OperationRef.Kind kind, boolean canPayTwice, KeyUse use, long replayWindowMs) {
-        this.profile = profile;
+    CallSafety(
+            GatewayProfile profile, OperationRef.Kind kind, boolean givesUnguarded, KeyUse use, long replayWindowMs) {
         this.kind = kind;
-        this.canPayTwice = canPayTwice;
         this.use = use;
-        this.replayWindowMs = replayWindowMs;
+        bounds = new KeyBounds(profile, kind, givesUnguarded, use, replayWindowMs);
         stopReplays();
     }
 
     CallState state() {
         return state;
+    }
+
+    private GatewayProfile profile() {
+        return bounds.profile();
     }
 
     private void become(CallState next) {
@@ -102,7 +100,7 @@ final class CallSafety {
     }
 
     private boolean mayOutwait() {
-        return !canPayTwice;
+        return !bounds.canPayTwice();
     }
 
     /** Every proof by the gateway's bounds starts here, an earlier release's too. A call that could pay twice gets none. */
@@ -120,7 +118,7 @@ final class CallSafety {
     }
 
     private boolean closesKeys() {
-        return profile.has(GatewayProfile.Feature.CLOSES_KEYS);
+        return profile().has(GatewayProfile.Feature.CLOSES_KEYS);
     }
 
     /** Whether the next request, if it is no copy, closes the key. */
@@ -131,41 +129,44 @@ final class CallSafety {
     /** The copy that was sent last was the first. */
     CallSafety firstUsed() {
         use.sent(use.lastSentMs());
-        become(new Replayable(Math.min(keyKeptUntilMs(), use.lastSentMs() + MAX_REPLAY_WINDOW_MS)));
+        become(new Replayable(Math.min(bounds.keyKeptUntilMs(), use.lastSentMs() + MAX_REPLAY_WINDOW_MS)));
         return this;
     }
 
     /** Nobody had used the key by then, so copies may follow as after a first use, with no look-up. One that must be closed still is. */
     void wasUnusedUntil(long unusedMs) {
         if (state instanceof LookingUp) {
-            become(new Replayable(unusedMs + Math.min(replayWindowMs, MAX_REPLAY_WINDOW_MS)));
+            become(new Replayable(unusedMs + Math.min(bounds.replayWindowMs(), MAX_REPLAY_WINDOW_MS)));
         }
     }
 
     /** Takes the profile that is in force. What it no longer promises is dropped from a proof that is under way. */
     void goBy(GatewayProfile inForce, long windowMs) {
-        replayWindowMs = windowMs;
-        GatewayProfile before = profile;
-        profile = before.and(inForce);
-        if (profile.equals(before)) {
+        GatewayProfile before = profile();
+        bounds = new KeyBounds(before.and(inForce), kind, bounds.givesUnguarded(), use, windowMs);
+        if (profile().equals(before)) {
             return;
         }
         if (!(state instanceof GivenUp givenUp)) {
             stopReplays();
+        } else if (bounds.canPayTwice() && (state instanceof Outwaiting || state instanceof HoldVoided)) {
+            becomeUnprovable();
         } else if (givenUp.provableAtMs() != NEVER) {
-            long marginMs = before.needsSearch(kind) == profile.needsSearch(kind) ? 0 : profile.searchMarginMs(kind);
-            long longerMs = profile.untilVisibleMs() - before.untilVisibleMs() + marginMs;
+            long marginMs = before.needsSearch(kind) == profile().needsSearch(kind)
+                    ? 0
+                    : profile().searchMarginMs(kind);
+            long longerMs = profile().untilVisibleMs() - before.untilVisibleMs() + marginMs;
             become(givenUp.provableAt(givenUp.provableAtMs() + longerMs));
         }
     }
 
     /**
-     * Its hold is voided. But where no wait can prove that an earlier copy made nothing, a copy is sent as usual: its key
+     * Its hold is voided. But where only the search could show that an earlier copy made nothing, a copy is sent as usual: its key
      * answers with that operation, or with a decline.
      */
     void bar(long nowMs) {
-        if (profile.canProveAbsence() || !profile.needsSearch(kind)) {
-            become(new HoldVoided(nowMs + profile.searchMarginMs(kind)));
+        if (closesKeys() || !profile().needsSearch(kind)) {
+            become(new HoldVoided(nowMs + profile().searchMarginMs(kind)));
         }
     }
 
@@ -197,7 +198,7 @@ final class CallSafety {
     Briefing.@Nullable Note note(OperationRef ref, boolean copyUnderWay, long nowMs) {
         boolean neverSent = use.onlyLostClusterMayHaveSent();
         Copies copies = neverSent || state instanceof RuledOut ? Copies.NONE_OF_OURS : Copies.MAY_HAVE_RUN;
-        if (provableAtMs() != NEVER && (isFailedByOperator() ? canPayTwice : doubt != Doubt.SEARCH_BEHIND)) {
+        if (provableAtMs() != NEVER && (isFailedByOperator() ? bounds.canPayTwice() : doubt != Doubt.SEARCH_BEHIND)) {
             return new Briefing.Note(ref, copies, ending(), proofLeftMs(nowMs));
         }
         if (!mayHaveRun() && !copyUnderWay) {
@@ -210,7 +211,7 @@ final class CallSafety {
     void adopt(Briefing.Note note, long nowMs) {
         Outcome.Result ending = note.ending();
         if ((use.hasSentCopy() && !note.copies().rulesOutAll())
-                || (isFailedByOperator() && !canPayTwice)
+                || (isFailedByOperator() && !bounds.canPayTwice())
                 || (state instanceof GivenUp && ending() != ending)) {
             return;
         }
@@ -224,7 +225,7 @@ final class CallSafety {
             }
             return;
         }
-        long atMs = Math.min(provableAtMs(), withSlack(nowMs + Math.max(note.provableInMs(), 2 * lagMs())));
+        long atMs = Math.min(provableAtMs(), withSlack(nowMs + Math.max(note.provableInMs(), 2 * bounds.lagMs())));
         boolean noneRan = note.copies() != Copies.MAY_HAVE_RUN && ending == Outcome.Result.DECLINED;
         if (noneRan && !(state instanceof HoldVoided) && !isFailedByOperator()) {
             become(new RuledOut(ending, atMs));
@@ -242,8 +243,8 @@ final class CallSafety {
      * word and most clocks jump ahead, both at once.
      */
     void resumeProof(long leftMs, long nowMs) {
-        if (profile.promisesBounds()) {
-            long promisedMs = nowMs < keyKeptUntilMs() ? nowMs + 2 * lagMs() : outwaitedMs();
+        if (profile().promisesBounds()) {
+            long promisedMs = nowMs < bounds.keyKeptUntilMs() ? nowMs + 2 * bounds.lagMs() : bounds.outwaitedMs();
             awaitNewKey(Math.max(promisedMs, nowMs + leftMs));
         } else {
             becomeUnprovable();
@@ -265,14 +266,10 @@ final class CallSafety {
      * the call again can end it.
      */
     boolean withdraw() {
-        if (state instanceof Live && mayHaveRun() && profile.promisesBounds()) {
-            awaitNewKey(searchOutwaitedMs());
+        if (state instanceof Live && mayHaveRun() && profile().promisesBounds()) {
+            awaitNewKey(bounds.searchOutwaitedMs());
         }
         return state instanceof Live && !mayHaveRun();
-    }
-
-    private long searchOutwaitedMs() {
-        return Math.max(outwaitedMs(), use.lastSentMs() + profile.searchMarginMs(kind));
     }
 
     /** Whether a canary must be searched for before the next look-up. */
@@ -286,12 +283,12 @@ final class CallSafety {
     }
 
     private boolean needsWitness() {
-        return mayHaveRun() && !isFailedByOperator() && (state instanceof GivenUp || isIrreversible());
+        return mayHaveRun() && !isFailedByOperator() && (state instanceof GivenUp || bounds.isIrreversible());
     }
 
     /** No copy runs after this. */
     private long madeByMs() {
-        return provableAtMs() - SLACK_MS - lagMs();
+        return provableAtMs() - SLACK_MS - bounds.lagMs();
     }
 
     /** The settlement feed has the reference, and a look-up hasn't shown it. */
@@ -333,15 +330,15 @@ final class CallSafety {
      */
     private OptionalLong onStoredError(long nowMs) {
         int errors = use.metStoredError();
-        if (!profile.promisesBounds()) {
+        if (!profile().promisesBounds()) {
             becomeUnprovable();
-        } else if (kind == OperationRef.Kind.CAPTURE && profile.needsSearch(kind)) {
-            awaitNewKey(Math.max(outwaitedMs(), nowMs + GatewayProfile.TOLERATED_SEARCH_LAG_MS));
+        } else if (kind == OperationRef.Kind.CAPTURE && profile().needsSearch(kind) && mayOutwait()) {
+            awaitNewKey(Math.max(bounds.outwaitedMs(), nowMs + GatewayProfile.TOLERATED_SEARCH_LAG_MS));
             return OptionalLong.of(proofLeftMs(nowMs));
-        } else if (nowMs >= keyKeptUntilMs()) {
-            awaitNewKey(outwaitedMs());
+        } else if (nowMs >= bounds.keyKeptUntilMs()) {
+            awaitNewKey(bounds.outwaitedMs());
         } else if (errors > 1) {
-            awaitNewKey(nowMs + lagMs());
+            awaitNewKey(nowMs + bounds.lagMs());
         }
         return OptionalLong.empty();
     }
@@ -352,9 +349,9 @@ final class CallSafety {
      * It leaves the time for a canary to fall due, since no row shows a pending operation.
      */
     void giveUpLostKey(long nowMs) {
-        if (state instanceof Live && profile.canProveAbsence()) {
+        if (state instanceof Live && profile().canProveAbsence()) {
             use.suspectLostCluster();
-            awaitNewKey(use.oursMayHaveRun() ? searchOutwaitedMs() : nowMs + 2 * lagMs());
+            awaitNewKey(use.oursMayHaveRun() ? bounds.searchOutwaitedMs() : nowMs + 2 * bounds.lagMs());
         }
     }
 
@@ -367,12 +364,12 @@ final class CallSafety {
         if (!forGood) {
             stopReplays();
         } else if (!mayHaveRun()) {
-            become(new RuledOut(Outcome.Result.DECLINED, withSlack(outwaitedMs())));
-        } else if (isIrreversible() || !profile.promisesBounds()) {
+            become(new RuledOut(Outcome.Result.DECLINED, withSlack(bounds.outwaitedMs())));
+        } else if (bounds.isIrreversible() || !profile().promisesBounds()) {
             become(new LookingUp());
             raise(Doubt.UNPROVABLE);
         } else {
-            outwaitOrLeaveToOperator(Outcome.Result.DECLINED, withSlack(outwaitedMs()));
+            outwaitOrLeaveToOperator(Outcome.Result.DECLINED, withSlack(bounds.outwaitedMs()));
         }
     }
 
@@ -386,9 +383,9 @@ final class CallSafety {
         if (isFailedByOperator()) {
             return gatewayResult.isAnswer() && askedMs >= provableAtMs() ? ending() : null;
         }
-        isLongUnseen |= absent && awaitsOperator() && askedMs >= outwaitedMs();
+        isLongUnseen |= absent && awaitsOperator() && askedMs >= bounds.outwaitedMs();
         long knownMs = needsWitness() ? Math.min(vouchedMs, nowMs) : nowMs;
-        if (absent && state instanceof Live && nowMs >= lastSendableMs()) {
+        if (absent && state instanceof Live && nowMs >= bounds.lastSendableMs()) {
             becomeUnprovable();
         } else if (absent && state instanceof Live) {
             allowReplay(askedMs, nowMs, knownMs);
@@ -428,7 +425,7 @@ final class CallSafety {
     private void onEarlierUseOfId() {
         if (!(state instanceof GivenUp givenUp)
                 || (kind == OperationRef.Kind.CAPTURE && givenUp.ending() == Outcome.Result.KEY_DEAD)) {
-            become(new RuledOut(Outcome.Result.DECLINED, withSlack(outwaitedMs())));
+            become(new RuledOut(Outcome.Result.DECLINED, withSlack(bounds.outwaitedMs())));
         } else if (awaitsOperator()) {
             become(new RuledOut(use.wasRejected() ? givenUp.ending() : Outcome.Result.DECLINED, use.lastSentMs()));
             doubt = Doubt.NO_OUTCOME;
@@ -442,36 +439,23 @@ final class CallSafety {
      *     witness is fresh
      */
     private void allowReplay(long askedMs, long nowMs, long witnessedMs) {
-        boolean staysTrue = profile.promisesBounds() && witnessedMs >= outwaitedMs();
+        boolean staysTrue = profile().promisesBounds() && witnessedMs >= bounds.outwaitedMs();
         long knownMs = staysTrue ? Math.max(witnessedMs, askedMs) : witnessedMs;
         if (!isVouched(knownMs + MAX_REPLAY_WINDOW_MS > nowMs)) {
             return;
         }
-        if (canPayTwice && profile.promisesBounds()) {
-            use.ruleOutLostCluster();
+        if (bounds.canPayTwice() && profile().promisesBounds()) {
+            use.ruleOutAccountedCopies();
         }
-        long untilMs = Math.min(Math.min(askedMs + replayWindowMs, knownMs + MAX_REPLAY_WINDOW_MS), lastSendableMs());
+        long untilMs = Math.min(
+                Math.min(askedMs + bounds.replayWindowMs(), knownMs + MAX_REPLAY_WINDOW_MS), bounds.lastSendableMs());
         if (untilMs > nowMs) {
             become(new Replayable(untilMs));
-        } else if (!mayHaveRun() || (askedMs >= outwaitedMs() && isBounded())) {
+        } else if (!mayHaveRun() || (askedMs >= bounds.outwaitedMs() && isBounded())) {
             become(new OneCopyLeft(knownMs + MAX_REPLAY_WINDOW_MS));
         } else {
             become(new LookingUp());
         }
-    }
-
-    /**
-     * A later copy could meet a gateway that has forgotten the key, and whose search has missed what an earlier copy made. A call
-     * that only a lost cluster may have sent has no known age. The operator's resume stands for it, if the gateway promises bounds.
-     */
-    private long lastSendableMs() {
-        boolean isInDoubt = profile.promisesBounds() ? use.oursMayHaveRun() : mayHaveRun();
-        return canPayTwice && isInDoubt ? keyKeptUntilMs() : NEVER;
-    }
-
-    /** Until then, the key can't be forgotten before every copy that was sent with it has arrived. */
-    private long keyKeptUntilMs() {
-        return use.firstSentMs() + replayWindowMs;
     }
 
     private boolean isProved(long knownMs) {
@@ -480,12 +464,13 @@ final class CallSafety {
 
     /** Whether a look-up is proof whatever the gateway promises of time. */
     boolean needsNoBounds() {
-        return state instanceof RuledOut || (state instanceof HoldVoided && !profile.needsSearch(kind));
+        return state instanceof RuledOut
+                || (state instanceof HoldVoided && !profile().needsSearch(kind));
     }
 
     private boolean isBounded() {
-        raise(profile.promisesBounds() ? Doubt.NONE : Doubt.UNPROVABLE);
-        return profile.promisesBounds();
+        raise(profile().promisesBounds() ? Doubt.NONE : Doubt.UNPROVABLE);
+        return profile().promisesBounds();
     }
 
     private boolean isVouched(boolean vouched) {
@@ -499,7 +484,7 @@ final class CallSafety {
 
     /** An operation that shows up meanwhile still counts. */
     void failByOperator() {
-        become(new FailedByOperator(withSlack(outwaitedMs())));
+        become(new FailedByOperator(withSlack(bounds.outwaitedMs())));
     }
 
     boolean isFailedByOperator() {
@@ -533,13 +518,13 @@ final class CallSafety {
 
     /** Whether it could pay twice, and only the gateway or an operator can end it now. */
     boolean awaitsOperator() {
-        return canPayTwice && state instanceof Unprovable;
+        return bounds.canPayTwice() && state instanceof Unprovable;
     }
 
     /** An earlier leader has left it to an operator, so long ago. */
     void resumeWaitForOperator(long waitedMs) {
         becomeUnprovable();
-        isLongUnseen = waitedMs >= profile.untilVisibleMs();
+        isLongUnseen = waitedMs >= profile().untilVisibleMs();
     }
 
     /** Whether it awaits an operator, and only a gateway that broke its bounds could still show an operation. */
@@ -563,15 +548,6 @@ final class CallSafety {
         return visibleAtMs + SLACK_MS;
     }
 
-    /** By then, a look-up shows whatever any copy has made. */
-    private long outwaitedMs() {
-        return use.lastSentMs() + profile.inFlightMs() + lagMs();
-    }
-
-    private long lagMs() {
-        return profile.needsSearch(kind) ? profile.searchLagMs() : 0;
-    }
-
     /** It leaves out a copy that is under way, and one that was answered with an operation. */
     boolean mayHaveRun() {
         return !(state instanceof RuledOut) && use.mayHaveRun();
@@ -585,11 +561,6 @@ final class CallSafety {
     /** Of this leader's own. */
     boolean hasUnansweredCopy() {
         return use.hasUnansweredCopy();
-    }
-
-    /** Whether a second operation would move money, and only a search can rule the first out. */
-    private boolean isIrreversible() {
-        return movesMoney(kind) && profile.needsSearch(kind);
     }
 
     static boolean movesMoney(OperationRef.Kind kind) {

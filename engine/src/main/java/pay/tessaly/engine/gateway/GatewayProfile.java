@@ -48,7 +48,7 @@ public record GatewayProfile(
     private static final Set<String> FIELDS =
             Set.of("held_up_ms", "search_lag_ms", "lists_captures", "promises_bounds");
 
-    /** Whatever the gateway promises, money moves once if its search lags by this much. */
+    /** A proof that only the search can give outwaits this much lag, even if the gateway promises less. */
     static final long TOLERATED_SEARCH_LAG_MS = 30_000;
 
     /** Whatever it promises, money moves once if it keeps keys for only this long, and holds no request up. */
@@ -209,6 +209,11 @@ public record GatewayProfile(
     /** How long a search for something that moves money is given to catch up. */
     long searchMarginMs(OperationRef.Kind kind) {
         return needsSearch(kind) ? Math.max(searchLagMs, TOLERATED_SEARCH_LAG_MS) : 0;
+    }
+
+    /** Whether nothing but the search stands between a capture in doubt and a second one. */
+    public boolean canCaptureTwice() {
+        return !listsCaptures && !oneCapture && !has(Feature.CLOSES_KEYS);
     }
 
     /** Whether only the search, which lags, can show this kind of operation. */

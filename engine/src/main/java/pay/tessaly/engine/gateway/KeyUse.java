@@ -21,6 +21,8 @@ final class KeyUse {
         NONE_OF_THIS_CLUSTER,
         /** Its copies were outwaited before the call was taken on. */
         LOST_CLUSTER,
+        /** See {@link Origin#ACCOUNTED_FOR}. */
+        ACCOUNTED_FOR,
         NOBODY
     }
 
@@ -39,6 +41,7 @@ final class KeyUse {
             case NOBODY -> Others.NOBODY;
             case EARLIER_LEADER -> Others.EARLIER_LEADER;
             case LOST_CLUSTER -> Others.LOST_CLUSTER;
+            case ACCOUNTED_FOR -> Others.ACCOUNTED_FOR;
         };
     }
 
@@ -85,9 +88,13 @@ final class KeyUse {
         others = others == Others.NOBODY ? Others.LOST_CLUSTER : others;
     }
 
-    /** A look-up has proved that a lost cluster's copies made nothing. */
-    void ruleOutLostCluster() {
-        others = others == Others.LOST_CLUSTER ? Others.NOBODY : others;
+    /** Neither a look-up nor the feed has anything of a lost cluster's. */
+    void ruleOutAccountedCopies() {
+        others = others == Others.ACCOUNTED_FOR ? Others.NOBODY : others;
+    }
+
+    boolean onlyAccountedCopiesMayHaveRun() {
+        return others == Others.ACCOUNTED_FOR && !hasUnansweredCopy();
     }
 
     /** No copy that may have run was sent before this. */
@@ -128,6 +135,6 @@ final class KeyUse {
 
     /** Whether the only copies that may have run are a lost cluster's, and this leader has sent none. */
     boolean onlyLostClusterMayHaveSent() {
-        return !hasSentCopy() && (others == Others.NONE_OF_THIS_CLUSTER || others == Others.LOST_CLUSTER);
+        return !hasSentCopy() && others != Others.EARLIER_LEADER && others != Others.NOBODY;
     }
 }

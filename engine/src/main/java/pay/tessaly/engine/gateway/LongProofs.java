@@ -47,7 +47,12 @@ record LongProofs(
         return ref.kind() == OperationRef.Kind.PAYOUT ? sagas.apply(Saga.key(ref.owner(), ref.part())) : null;
     }
 
-    boolean isWholeReversal(OperationRef ref) {
+    /** Whether it is a refund, a payout or a partial reversal. The gateway would make a second one of those. */
+    boolean givesUnguarded(OperationRef ref) {
+        return CallSafety.movesMoney(ref.kind()) && ref.kind() != OperationRef.Kind.CAPTURE && !isWholeReversal(ref);
+    }
+
+    private boolean isWholeReversal(OperationRef ref) {
         return ref.kind() == OperationRef.Kind.REVERSAL
                 && sagas.apply(ref.owner()) instanceof Checkout checkout
                 && checkout.reversesWhole(ref.part());

@@ -8,7 +8,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
-import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.CallDispatcher;
@@ -23,6 +22,9 @@ import pay.tessaly.money.saga.Saga;
  * Keeps each call from the {@link CallDispatcher} until the gateway shows its operation, or an operator resumes the cluster.
  * The dispatcher then gets it as one that the lost cluster may have sent, under a key as old as the backup. Until the last
  * stage a payout is still held for one search, and a run's also afterwards, since it has not been compared with the gateway's.
+ *
+ * <p>The gateway may have forgotten so old a key, and a search can miss a pending operation. So a refund or payout with such a key is
+ * held until the {@link PayoutGate} opens. By then all that the lost cluster made is in the feed or on the operator's list.
  */
 final class HeldCalls {
     private static final long SEARCH_AGAIN_MS = 5000;
@@ -46,6 +48,15 @@ final class HeldCalls {
 
     /** Those that are handed over only once what the gateway shows has been dealt with. */
     private final Set<OperationRef> examining = new HashSet<>();
+
+    private Release released = Release.NONE;
+
+    /** Which of the calls that the gateway doesn't show may go. */
+    private enum Release {
+        NONE,
+        YOUNG_KEYS,
+        ALL
+    }
 
     HeldCalls(
             Reactor reactor,
@@ -72,7 +83,7 @@ final class HeldCalls {
         if (ref.kind() == Kind.PAYOUT && lostTransfers.mayBeForgotten(ref) && hasResumed()) {
             examining.add(ref);
         }
-        if (hasResumed() && !examining.contains(ref)) {
+        if (mayGo(call) && !examining.contains(ref)) {
             handOver(call);
         } else {
             held.put(ref, call);
@@ -104,11 +115,11 @@ final class HeldCalls {
                 dispatcher.startHeld(call);
                 return;
             }
-            if (!result.operations().isEmpty() || hasResumed()) {
+            if (!result.operations().isEmpty() || mayGo(call)) {
                 handOver(call);
                 return;
             }
-            if (result.isFinal()) {
+            if (result.isFinal() && !hasResumed()) {
                 provedUnsent.add(ref);
                 withdrawIfOutdated(ref);
             }
@@ -137,22 +148,40 @@ final class HeldCalls {
     }
 
     private void handOver(GatewayCall call) {
-        Placement placement = reactor.view().placement();
-        long backupAtMs = RecoveryStage.of(placement) == RecoveryStage.LIVE
-                ? Long.MAX_VALUE
-                : RecoveryStage.backupAtMs(placement);
-        long sinceMs = Math.min(call.sinceMs(), backupAtMs);
-        if (isTransfer(call.ref()) && provedUnsent.contains(call.ref())) {
-            // The operator has resumed it as unsent, so only this cluster's copies count for its key's age.
-            sinceMs = Math.max(sinceMs, Era.beganAtMs(placement));
-        }
-        GatewayCall aged = call.since(sinceMs);
-        if (inherited.contains(call.ref())) {
-            dispatcher.inherit(aged);
+        OperationRef ref = call.ref();
+        boolean isAccountedFor = release() == Release.ALL && PayoutGate.LISTED_KINDS.contains(ref.kind());
+        if (inherited.contains(ref)) {
+            // No leader of this cluster sent it before the resume.
+            long sinceMs = Math.max(call.sinceMs(), Era.beganAtMs(reactor.view().placement()));
+            dispatcher.inherit(isAccountedFor ? call.since(sinceMs) : asOldAsBackup(call));
+        } else if (isAccountedFor) {
+            dispatcher.inheritAccountedFor(call);
         } else {
-            dispatcher.inheritFromLostCluster(aged);
+            dispatcher.inheritFromLostCluster(asOldAsBackup(call));
         }
-        settled(call.ref());
+        settled(ref);
+    }
+
+    private GatewayCall asOldAsBackup(GatewayCall call) {
+        return call.since(RecoveryStage.BACKUP_AT_MS
+                .findIn(reactor.view().placement())
+                .filter(backupAtMs -> backupAtMs < call.sinceMs())
+                .orElse(call.sinceMs()));
+    }
+
+    private Release release() {
+        if (!hasResumed()) {
+            return Release.NONE;
+        }
+        return PayoutGate.isClosed(reactor.view().placement()) ? Release.YOUNG_KEYS : Release.ALL;
+    }
+
+    private boolean mayGo(GatewayCall call) {
+        return switch (release()) {
+            case NONE -> false;
+            case YOUNG_KEYS -> !dispatcher.hasLapsedKey(asOldAsBackup(call));
+            case ALL -> true;
+        };
     }
 
     /** The refunds and payouts that the gateway hasn't shown, in the order of their keys. */
@@ -196,9 +225,11 @@ final class HeldCalls {
     }
 
     void tick() {
-        if (held.size() > examining.size() && hasResumed()) {
+        if (released != release()) {
+            released = release();
             List.copyOf(held.values()).stream()
                     .filter(call -> !ending.contains(call.ref()) && !examining.contains(call.ref()))
+                    .filter(this::mayGo)
                     .forEach(this::handOver);
         }
     }

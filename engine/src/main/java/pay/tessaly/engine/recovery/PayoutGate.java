@@ -2,9 +2,11 @@ package pay.tessaly.engine.recovery;
 
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Setting;
 import pay.tessaly.engine.shard.Intake;
+import pay.tessaly.money.saga.OperationRef.Kind;
 
 /**
  * Keeps new payouts back after a resume, until an operator has told the cluster what no gateway can: which gateways the lost cluster had,
@@ -13,6 +15,9 @@ import pay.tessaly.engine.shard.Intake;
 public final class PayoutGate {
     /** All that the gate reads and changes starts with this. */
     public static final String PREFIX = "restore";
+
+    /** What the operator's list covers. To the provider, a reversal is a refund. */
+    public static final Set<Kind> LISTED_KINDS = Set.of(Kind.PAYOUT, Kind.REFUND, Kind.REVERSAL);
 
     private static final Setting<Boolean> CLOSED = Intake.PAYOUT_GATE;
     private static final Setting<Long> LISTED_AT = Setting.number("restore-payouts-listed");

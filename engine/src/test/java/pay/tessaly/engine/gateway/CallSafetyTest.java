@@ -21,6 +21,7 @@ import pay.tessaly.money.saga.Outcome;
 class CallSafetyTest {
     private static final GatewayProfile BOUNDED = new GatewayProfile(30_000, 2000, true, true);
     private static final GatewayProfile UNBOUNDED = new GatewayProfile(30_000, 2000, false, false);
+    private static final GatewayProfile UNLISTED = BOUNDED.withoutListedCaptures();
     private static final long WINDOW_MS = BOUNDED.replayWindowMs(86_400_000);
 
     /** A request a second, for an hour. Look-ups find nothing. Returns the call's outcome and its second, or "open". */
@@ -53,7 +54,7 @@ class CallSafetyTest {
     @EnumSource(names = {"REFUND", "PAYOUT", "REVERSAL"})
     void aKeyThatMayHaveRunIsNotSentAfterItsLifetime(Kind kind) {
         for (Origin origin : Origin.values()) {
-            CallSafety safety = safety(origin == Origin.LOST_CLUSTER ? UNBOUNDED : BOUNDED, kind, origin, 30_000);
+            CallSafety safety = safety(origin == Origin.ACCOUNTED_FOR ? UNBOUNDED : BOUNDED, kind, origin, 30_000);
             if (origin == Origin.NOBODY) {
                 safety.firstUsed().onSent(NO_ANSWER, 0);
             }
@@ -61,6 +62,39 @@ class CallSafetyTest {
             assertThat(safety.trySend(30_000)).isFalse();
             assertThat(safety.awaitsOperator()).isTrue();
         }
+    }
+
+    @Test
+    void aKeyWhoseLostCopiesAreAccountedForIsNewAfterAnEmptyLookUp() {
+        CallSafety safety = safety(BOUNDED, Kind.REFUND, Origin.ACCOUNTED_FOR, 30_000);
+        safety.onLookedUp(NOT_FOUND, 100_000, 100_000, 100_000);
+        assertThat(safety.trySend(100_000)).isTrue();
+    }
+
+    @Test
+    void aCaptureThatOnlyTheSearchShowsGetsANewKeyOnlyIfItsHoldAllowsNoSecond() {
+        CallSafety hidden = firstSentAtZero(UNLISTED, Kind.CAPTURE);
+        assertThat(play(hidden, KEY_SPOILED, KEY_SPOILED)).isEqualTo("open");
+        assertThat(hidden.awaitsOperator()).isTrue();
+
+        assertThat(play(firstSentAtZero(UNLISTED.withOneCapture(), Kind.CAPTURE), KEY_SPOILED, KEY_SPOILED))
+                .isEqualTo("KEY_DEAD 35");
+    }
+
+    @Test
+    void suchACapturesKeyIsNotSentAfterItsLifetime() {
+        CallSafety safety = safety(UNLISTED, Kind.CAPTURE, Origin.EARLIER_LEADER, 30_000);
+        safety.onLookedUp(NOT_FOUND, 30_000, 30_000, 30_000);
+        assertThat(safety.trySend(30_000)).isFalse();
+    }
+
+    @Test
+    void aProofThatRestedOnListedCapturesEndsWhenTheGatewayStopsListingThem() {
+        CallSafety safety = firstSentAtZero(BOUNDED, Kind.CAPTURE);
+        safety.onSent(KEY_SPOILED, 0);
+        safety.onSent(KEY_SPOILED, 0);
+        safety.goBy(UNLISTED, WINDOW_MS);
+        assertThat(play(safety, NO_ANSWER, NO_ANSWER)).isEqualTo("open");
     }
 
     @Test
@@ -119,7 +153,7 @@ class CallSafetyTest {
 
     @Test
     void aLookUpThatLeftJustTooEarlyIsSoonRepeated() {
-        CallSafety safety = firstSentAtZero(BOUNDED.withoutListedCaptures(), Kind.CAPTURE);
+        CallSafety safety = firstSentAtZero(UNLISTED.withOneCapture(), Kind.CAPTURE);
         safety.onSent(KEY_SPOILED, 0);
         long dueMs = safety.shortenForProof(60_000, 0);
 
@@ -129,7 +163,7 @@ class CallSafetyTest {
 
     @Test
     void aProofThatLacksOnlyItsWitnessIsSoonTriedAgainAndThenEverMoreRarely() {
-        CallSafety safety = firstSentAtZero(BOUNDED.withoutListedCaptures(), Kind.CAPTURE);
+        CallSafety safety = firstSentAtZero(UNLISTED.withOneCapture(), Kind.CAPTURE);
         safety.onSent(KEY_SPOILED, 0);
         long dueMs = safety.shortenForProof(60_000, 0);
 

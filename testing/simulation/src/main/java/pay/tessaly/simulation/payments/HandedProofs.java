@@ -10,7 +10,7 @@ import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
 
 /**
- * A capture meets a stored error at a gateway where only the search can show it, and its leader is restarted during the proof.
+ * A capture meets a stored error at a gateway that allows one capture and lists none, and its leader is restarted during the proof.
  * That must neither start again nor end early.
  */
 public final class HandedProofs implements Scenario {
@@ -32,6 +32,7 @@ public final class HandedProofs implements Scenario {
     /** Before the founding. */
     public static void listNoCaptures(World world) {
         world.declare(new GatewayProfile(30_000, 2000, false, true));
+        world.gateway().allowOneCapture();
     }
 
     /** From now on. The feed shows an operation that has succeeded, so no double payment would tell that a proof was cut short. */

@@ -31,6 +31,8 @@ final class Shop {
 
     static final Response DOWN = new Response(502, Headers.NONE, new byte[0]);
 
+    private static final long DAY_MS = 86_400_000;
+
     final World world;
     final RestoreSteps steps;
     private Copier.@Nullable Copy copy;
@@ -41,21 +43,31 @@ final class Shop {
     }
 
     Shop(FeatureLevel build) {
-        this(3, 1, 2, build, _ -> {});
+        this(3, 1, 2, DAY_MS, build, _ -> {});
     }
 
     Shop(int nodes, int checkoutShards, int ledgerShards) {
-        this(nodes, checkoutShards, ledgerShards, FeatureLevel.LATEST, _ -> {});
+        this(nodes, checkoutShards, ledgerShards, DAY_MS, FeatureLevel.LATEST, _ -> {});
     }
 
     static Shop withTwoGateways() {
-        return new Shop(3, 1, 2, FeatureLevel.LATEST, World::addGateway);
+        return new Shop(3, 1, 2, DAY_MS, FeatureLevel.LATEST, World::addGateway);
     }
 
-    private Shop(int nodes, int checkoutShards, int ledgerShards, FeatureLevel build, Consumer<World> beforeFounding) {
+    static Shop withKeysKeptFor(long keyTtlMs) {
+        return new Shop(3, 1, 2, keyTtlMs, FeatureLevel.LATEST, _ -> {});
+    }
+
+    private Shop(
+            int nodes,
+            int checkoutShards,
+            int ledgerShards,
+            long keyTtlMs,
+            FeatureLevel build,
+            Consumer<World> beforeFounding) {
         world = new World(
                 new Timeline(1, null),
-                new Shape(nodes, 0, 1, checkoutShards, ledgerShards, 20_000, 86_400_000, 0),
+                new Shape(nodes, 0, 1, checkoutShards, ledgerShards, 20_000, keyTtlMs, 0),
                 build);
         steps = new RestoreSteps(world);
         beforeFounding.accept(world);

@@ -190,6 +190,10 @@ class UntracedTest {
     void anOperatorsListsAreTakenWholeAndInEitherOrder() {
         shop.backUp();
         shop.order("lost", Shop.MANUAL, "a");
+        shop.call("PUT", "/v1/checkouts/undone?wait=5", """
+                {"shopper": "u", "currency": "USD", "payment_method": "tok_decline_second_capture",
+                 "legs": [{"seller": "a", "amount": 1000}, {"seller": "b", "amount": 1000}]}""");
+        String reversed = shop.made(OperationType.REFUND).getFirst().seller();
         shop.restoreAndPromote();
         shop.steps.resumeSales("{}");
         shop.call("DELETE", "/v1/restore", "");
@@ -199,14 +203,19 @@ class UntracedTest {
                 "{\"references\": [\"" + shop.world.placement().orElseThrow().clusterName();
 
         assertThat(shop.call("POST", HOLDS, listed + ":a:lost::1\"]}").status()).isEqualTo(200);
-        assertThat(shop.made(OperationType.VOID)).hasSize(1);
+        assertThat(shop.made(OperationType.VOID))
+                .filteredOn(each -> "lost".equals(each.checkout()))
+                .hasSize(1);
         assertThat(shop.call("GET", HOLDS + "?gateway=gateway-1", "").text("code"))
                 .isEqualTo("holds_unlisted");
         shop.call("POST", HOLDS, "{}");
         assertThat(openHolds()).isEmpty();
 
         shop.steps.nameKnownGateways();
-        shop.steps.require("pending", listed + ":x:undone:a:1\"]}");
+        assertThat(shop.call("POST", "/v1/restore/pending", listed + ":x:unseen:a:1\"]}")
+                        .text("code"))
+                .isEqualTo("not_shown");
+        shop.steps.require("pending", listed + ":x:undone:" + reversed + ":1\"]}");
         assertThat(open(DESTROYED).text("stage")).isEqualTo("live");
     }
 

@@ -27,8 +27,9 @@ class AbsenceTest extends DoubtWorld {
     private static final String HIDDEN = "\"error_500_after\": 1";
     private static final String LOST = "\"drop_request\": 1";
 
-    /** Of all calls that move money, only such a capture gets a new key after an empty search. */
+    /** Of all calls that move money, only a capture whose hold allows no second gets a new key after an empty search. */
     private void holdWhereOnlyTheSearchShowsCaptures() {
+        world.gateway().allowOneCapture();
         declare(new GatewayProfile(30_000, 2000, false, true));
         world.client().await("PUT", CHECKOUT + "?wait=5&until=authorized", """
                 {"shopper": "u", "currency": "USD", "payment_method": "tok", "capture": "manual",

@@ -1,0 +1,46 @@
+package pay.tessaly.engine.gateway;
+
+import pay.tessaly.money.saga.OperationRef;
+
+/**
+ * What a gateway's profile says of the copies under one call's key: until when one may be sent, and from when all of them show.
+ *
+ * @param givesUnguarded whether the call is a refund, a payout or a partial reversal
+ * @param replayWindowMs for this long after the key's first use, a copy arrives before the key is forgotten
+ */
+record KeyBounds(
+        GatewayProfile profile, OperationRef.Kind kind, boolean givesUnguarded, KeyUse use, long replayWindowMs) {
+    /** Whether nothing at the gateway would stop or show a second operation. */
+    boolean canPayTwice() {
+        return givesUnguarded || (kind == OperationRef.Kind.CAPTURE && profile.canCaptureTwice());
+    }
+
+    /** Whether a second operation would move money, and only a search can rule the first out. */
+    boolean isIrreversible() {
+        return CallSafety.movesMoney(kind) && profile.needsSearch(kind);
+    }
+
+    /** A later copy could meet a gateway that has forgotten the key, and whose search has missed what an earlier copy made. */
+    long lastSendableMs() {
+        boolean isInDoubt = use.mayHaveRun() && !(profile.promisesBounds() && use.onlyAccountedCopiesMayHaveRun());
+        return canPayTwice() && isInDoubt ? keyKeptUntilMs() : CallState.NEVER;
+    }
+
+    /** Until then, the key can't be forgotten before every copy that was sent with it has arrived. */
+    long keyKeptUntilMs() {
+        return use.firstSentMs() + replayWindowMs;
+    }
+
+    /** By then, a look-up shows whatever any copy has made. */
+    long outwaitedMs() {
+        return use.lastSentMs() + profile.inFlightMs() + lagMs();
+    }
+
+    long searchOutwaitedMs() {
+        return Math.max(outwaitedMs(), use.lastSentMs() + profile.searchMarginMs(kind));
+    }
+
+    long lagMs() {
+        return profile.needsSearch(kind) ? profile.searchLagMs() : 0;
+    }
+}

@@ -1,0 +1,90 @@
+package pay.tessaly.simulation.backup;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import pay.tessaly.gatewaysimulator.model.OperationType;
+import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
+import pay.tessaly.simulation.world.Reply;
+
+/** A restore takes longer than the gateway keeps keys, and the search misses what the lost cluster left pending. */
+class ForgottenKeyTest {
+    private static final Weather WITH_BANK =
+            Weather.parse("{\"async\": 1, \"latency_ms\": {\"p50\": 400000, \"p99\": 400000}}");
+
+    private final Shop shop = Shop.withKeysKeptFor(60_000);
+
+    private Reply ask(OperationType type) {
+        return type == OperationType.REFUND ? shop.refund("c", "a", 400) : shop.payOut("a", "r", 1);
+    }
+
+    private void restoreAndResume(String resume) {
+        shop.restore(request -> request.target().matches("/v1/operations\\?.*:r:1")
+                ? new Response(200, Headers.JSON, "{\"operations\": []}".getBytes(UTF_8))
+                : null);
+        shop.steps.promote();
+        shop.world.time().passMs(70_000);
+        shop.steps.resumeSales(resume);
+        shop.steps.nameKnownGateways();
+    }
+
+    private void sellFor(int seconds) {
+        for (int second = 0; second < seconds; second++) {
+            shop.sell("other-" + shop.world.time().nowMs(), "z");
+            shop.world.time().passMs(1000);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"REFUND", "PAYOUT"})
+    void oneThatWasOpenInTheBackupIsPaidOnce(OperationType type) {
+        shop.sell("c", "a");
+        shop.refuse(type == OperationType.REFUND ? "/v1/refunds" : "/v1/payouts", 503);
+        ask(type);
+        shop.backUp();
+        shop.world.gateway().setWeather(WITH_BANK);
+        shop.world.gateway().intercept(_ -> null);
+        shop.world.time().passUntil(() -> !shop.made(type).isEmpty(), 20_000);
+        assertThat(shop.made(type)).hasSize(1);
+
+        restoreAndResume("{\"unsent\": \"send\"}");
+        sellFor(40);
+
+        assertThat(shop.made(type)).hasSize(1);
+    }
+
+    @Test
+    void aRefundThatIsMadeAgainIsPaidOnce() {
+        shop.sell("c", "a");
+        shop.backUp();
+        shop.world.gateway().setWeather(WITH_BANK);
+        ask(OperationType.REFUND);
+        restoreAndResume("{}");
+        shop.world.client().claimAllAreNew();
+
+        assertThat(ask(OperationType.REFUND).text("status")).isEqualTo("pending");
+        sellFor(40);
+
+        assertThat(shop.made(OperationType.REFUND)).hasSize(1);
+    }
+
+    @Test
+    void aNewRefundWaitsOnlyUntilThePayoutsAreOpened() {
+        shop.sell("c", "a");
+        shop.backUp();
+        restoreAndResume("{}");
+        ask(OperationType.REFUND);
+        sellFor(10);
+        assertThat(shop.made(OperationType.REFUND)).isEmpty();
+
+        shop.steps.openPayouts();
+        sellFor(15);
+
+        assertThat(ask(OperationType.REFUND).text("status")).isEqualTo("succeeded");
+    }
+}
