@@ -50,7 +50,7 @@ public final class EventFeed implements FeedPager.Feed<Event> {
         int part = exchange.target().whole("part", 0, parts - 1, 0);
         String named = exchange.target().parameter("types");
         List<String> types = named == null || named.isEmpty()
-                ? allTypes(exchange)
+                ? unfiltered(exchange.placement())
                 : requireKnown(exchange, List.of(named.split(",", -1)));
         if ("now".equals(exchange.target().parameter("after"))) {
             readEnds(exchange, ends -> {
@@ -77,8 +77,12 @@ public final class EventFeed implements FeedPager.Feed<Event> {
         return split == null ? shard : founderOf(split.parent(), placement);
     }
 
-    static List<String> allTypes(Exchange exchange) {
-        return EventTypes.at(exchange.placement().featureLevel());
+    /**
+     * A shard may have reached a level that this node hasn't heard of, so the node's level must filter nothing out. An event that its build
+     * can't show fails the page, and moves no cursor. A shard before V0_8 needs the types named, and has none that this build lacks.
+     */
+    private static List<String> unfiltered(Placement placement) {
+        return placement.featureLevel().atLeast(FeatureLevel.V0_8) ? List.of() : EventTypes.ALL;
     }
 
     static List<String> requireKnown(Exchange exchange, List<String> types) {

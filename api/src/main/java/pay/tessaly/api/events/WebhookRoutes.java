@@ -57,7 +57,7 @@ public record WebhookRoutes(Seal seal) {
 
         List<String> types = body.has("types")
                 ? EventFeed.requireKnown(exchange, body.texts("types"))
-                : EventFeed.allTypes(exchange);
+                : EventTypes.at(exchange.placement().featureLevel());
         EventFeed.readEnds(exchange, ends -> {
             Webhook fresh = new Webhook(
                     id,

@@ -7,7 +7,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.ShardHistory;
 
-/** Picks the events of some types from a history. It works an event's type out only if its kind of record leaves a doubt. */
+/** Picks the events of some types from a history, or all if it is given no types. It works an event's type out only if its kind of record leaves a doubt. */
 final class EventFilter implements Function<ShardHistory.Item, @Nullable Event> {
     private enum Wanted {
         NONE,
@@ -36,6 +36,9 @@ final class EventFilter implements Function<ShardHistory.Item, @Nullable Event> 
     }
 
     private Wanted wanted(int kind) {
+        if (types.isEmpty()) {
+            return Wanted.ALL;
+        }
         List<String> given = EventTypes.ALL.stream()
                 .filter(type -> EventTypes.canGive(kind, type))
                 .toList();

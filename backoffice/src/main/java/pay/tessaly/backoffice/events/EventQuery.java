@@ -9,7 +9,11 @@ import pay.tessaly.money.part.PartTag;
 
 /** What can be read of a shard's events. */
 public sealed interface EventQuery extends Encodable {
-    /** The types of {@link EventTypes#BEFORE_0_5} have a short form, which release 0.6 sends too. */
+    /**
+     * The types of {@link EventTypes#BEFORE_0_5} have a short form, which release 0.6 sends too.
+     *
+     * @param types from V0_8 on, none stands for every type that the shard has
+     */
     record From(long position, int limit, List<String> types) implements EventQuery {}
 
     /** Gives an {@link EventsEnd}. */

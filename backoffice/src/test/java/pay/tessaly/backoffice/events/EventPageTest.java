@@ -15,6 +15,16 @@ import pay.tessaly.base.ShardHistory;
 
 class EventPageTest {
     @Test
+    void aQueryWithNoTypesGetsThoseThatItsSenderDoesNotKnow() {
+        EvictedHistory history = new EvictedHistory();
+        new IndexedShard(history, 1000).sell("c", "guest");
+        var filter = new EventFilter(List.of(), event -> new Event.View("of.a.later.release", event.key(), 0, _ -> {}));
+
+        assertThat(requireNonNull(EventPage.scan(history, 0, 100, filter)).events())
+                .hasSize(1);
+    }
+
+    @Test
     void aFilterGetsPastMoreEvictedHistoryThanTheCacheKeeps() {
         EvictedHistory history = new EvictedHistory();
         IndexedShard shard = new IndexedShard(history, 1000);
