@@ -39,3 +39,6 @@ plant repeated-release-commits old-books:1 leader/LedgerLeader 'repeat == null ?
 plant outage-fails-verify old-books:1 replica/RemoteReplica 'FetchWait.isRefusal(answer)' false
 plant hiding-record-evicted challenges:2 checkout/OldRecords 'return parkedUntilMs < nextDueMs' 'return true'
 plant payout-reads-old-sales two-gateways:1 journal/GatewayFunds 'seller != null && storesHomes()' false
+
+# Files that are mended from a peer's.
+plant peers-outline-trusted mended-files:1 store/AbsentRecords '&& !stored.outlines().isAhead(listing.outline())' ''

@@ -16,11 +16,26 @@ public final class Evicted extends RuntimeException {
 
     private final long position;
     private final transient Fetch fetch;
+    private final boolean isByLaterRule;
 
     public Evicted(long position, Fetch fetch) {
+        this(position, fetch, false);
+    }
+
+    private Evicted(long position, Fetch fetch, boolean isByLaterRule) {
         super("the record at byte " + position + " of the history has left this node's disk");
         this.position = position;
         this.fetch = fetch;
+        this.isByLaterRule = isByLaterRule;
+    }
+
+    /** The same, for a record that a peer has let go after commands that this replica has yet to apply. Those may meet it. */
+    public Evicted byLaterRule() {
+        return new Evicted(position, fetch, true);
+    }
+
+    public boolean isByLaterRule() {
+        return isByLaterRule;
     }
 
     /** Runs work that is tried again later anyway. Returns whether it was cut short. */

@@ -91,7 +91,9 @@ public interface ShardHistory {
 
     /**
      * Like {@link #read}, but it gives null for a record that has left the disk, and fetches nothing. Replicas differ in what they have
-     * evicted, so a command must do the same for null as for any record that {@link Evictable} lets go.
+     * evicted, so a command must do the same for null as for any record that {@link Evictable} lets go. It never gives null for another.
+     *
+     * @throws Evicted if the record has left by a peer's rule, from a state that this replica has yet to reach
      */
     default @Nullable Item readIfAtHand(long position) {
         return read(position);

@@ -19,9 +19,15 @@ public final class CorruptException extends RuntimeException {
 
     private final Part part;
     private final long position;
+    private final long searchedFrom;
 
     private CorruptException(String message, Part part, long position) {
+        this(message, part, position, 0);
+    }
+
+    private CorruptException(String message, Part part, long position, long searchedFrom) {
         super(message);
+        this.searchedFrom = searchedFrom;
         this.part = part;
         this.position = position;
     }
@@ -34,6 +40,11 @@ public final class CorruptException extends RuntimeException {
     /** @param position where the first damaged record starts */
     public static CorruptException inHistory(String message, long position) {
         return new CorruptException(message, Part.HISTORY, position);
+    }
+
+    /** For a position far inside a damaged stretch. Unless the history gave it out, no record may start there. */
+    public static CorruptException deepInHistory(String message, long position, long searchedFrom) {
+        return new CorruptException(message, Part.HISTORY, position, searchedFrom);
     }
 
     public static CorruptException lackingKeys(String message, long position) {
@@ -55,11 +66,10 @@ public final class CorruptException extends RuntimeException {
             code.run();
         } catch (CorruptException damage) {
             throw damage;
-        } catch (Evicted unexpected) {
+        } catch (Evicted miss) {
             // A repair brings the record back to the disk, and the log's replay then finds it.
-            var stop = inHistory(
-                    "the state machine could not " + task + ": " + unexpected.getMessage(), unexpected.position());
-            stop.initCause(unexpected);
+            var stop = inHistory("the state machine could not " + task + ": " + miss.getMessage(), miss.position());
+            stop.initCause(miss.isByLaterRule() ? null : miss);
             throw stop;
         } catch (RuntimeException | StackOverflowError | AssertionError bug) {
             var halt = new CorruptException("the state machine failed to " + task + ": " + bug, Part.STATE_MACHINE, 0);
@@ -70,6 +80,11 @@ public final class CorruptException extends RuntimeException {
 
     public Part part() {
         return part;
+    }
+
+    /** If the damage may start before its {@link #position}, no intact record starts from here to there. Otherwise it is 0. */
+    public long searchedFrom() {
+        return searchedFrom;
     }
 
     public long position() {

@@ -5,6 +5,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.ColdTier;
@@ -31,6 +32,7 @@ final class HistoryRepair {
     private final ShardLog log;
     private final ColdTier cold;
     private final OutlineExchange outlines;
+    private final CopyPacer pacer = new CopyPacer(true);
     private boolean fetching;
     private boolean halted;
     private long nextMs;
@@ -62,17 +64,21 @@ final class HistoryRepair {
                     this replica of shard {} is halted: its history is damaged at byte {}, and no peer has sent that record. \
                     Nothing is deleted, and it goes on asking. Start the shard's other nodes, or restore a backup""", shard, damaged);
         }
-        if (!damaged.isEmpty() && !fetching && nowMs >= nextMs) {
-            fetch(damaged.get(reactor.loop().random().nextInt(damaged.size())));
+        RemoteReplica peer = !damaged.isEmpty() && !fetching && nowMs >= nextMs ? peers.draw() : null;
+        if (peer != null) {
+            fetchAny(peer);
         }
     }
 
-    private void fetch(long position) {
-        RemoteReplica peer = peers.draw();
-        if (peer == null) {
-            return;
+    private void fetchAny(RemoteReplica peer) {
+        List<Long> damaged = scrubber.damaged();
+        fetching = !damaged.isEmpty();
+        if (fetching) {
+            fetch(peer, damaged.get(reactor.loop().random().nextInt(damaged.size())));
         }
-        fetching = true;
+    }
+
+    private void fetch(RemoteReplica peer, long position) {
         if (Tiering.isUsed(reactor.view().placement()) && position <= cold.outlinedEnd()) {
             outlines.diagnose(position, to -> fetchOutline(peer, position, to), () -> fetchRecords(peer, position));
         } else {
@@ -82,15 +88,22 @@ final class HistoryRepair {
 
     /** Damage just after the last outline may be the hole that a lost one has left. */
     private void fetchOutline(RemoteReplica peer, long position, long to) {
-        Consumer<@Nullable List<OutlineCopy>> take = copies -> {
-            if (copies != null && !copies.isEmpty()) {
-                outlines.write(copies.subList(0, 1), () -> onRepaired(position));
-            } else if (copies != null && position == cold.outlinedEnd()) {
-                fetchRecords(peer, position);
-            } else {
+        Runnable otherwise = position == cold.outlinedEnd() ? () -> fetchRecords(peer, position) : this::retryLater;
+        Consumer<@Nullable List<OutlineCopy>> take = OutlineStamps.ensured(peer, copies -> {
+            if (copies == null) {
                 retryLater();
+            } else if (copies.isEmpty()) {
+                otherwise.run();
+            } else {
+                outlines.mend(
+                        copies.getFirst(),
+                        () -> {
+                            onRepaired(position);
+                            fetchAny(peer);
+                        },
+                        otherwise);
             }
-        };
+        });
         if (to == 0) {
             peer.outlines(position, 0, reactor.view().placement().featureLevel(), take);
         } else {
@@ -99,6 +112,8 @@ final class HistoryRepair {
     }
 
     private void fetchRecords(RemoteReplica peer, long position) {
+        Loop loop = reactor.loop();
+        long askedMs = loop.nowMs();
         peer.historyIfValid(position, records -> {
             if (records != null && records.length == 0) {
                 // The record is in an entry that the peer has yet to apply, and it may be waiting for this replica.
@@ -117,7 +132,14 @@ final class HistoryRepair {
                 retryLater();
                 return;
             }
-            scrubber.repair(position, records, () -> onRepaired(position));
+            long fetchedMs = loop.nowMs();
+            pacer.onFetched(fetchedMs - askedMs);
+            scrubber.repair(position, records, () -> {
+                onRepaired(position);
+                // Lost segments leave gigabytes to fetch, so it goes on at the pace of a move.
+                pacer.onWritten(loop.nowMs() - fetchedMs, records.length);
+                pacer.pace(loop, askedMs, records.length, () -> fetchAny(peer));
+            });
         });
     }
 
@@ -127,8 +149,9 @@ final class HistoryRepair {
     }
 
     private void onRepaired(long position) {
-        LOG.info("the history of shard {} is repaired from byte {} on", shard, position);
-        fetching = false;
+        if (scrubber.damaged().isEmpty()) {
+            LOG.info("the history of shard {} is repaired, last from byte {} on", shard, position);
+        }
         progressMs = reactor.loop().nowMs();
         repairedMs = progressMs;
     }

@@ -103,17 +103,23 @@ final class Import {
             return;
         }
         long askedMs = loop.nowMs();
-        source.outlines(store.cold().outlinedEnd(), fetchedUpTo, level, ifAnswered((List<OutlineCopy> copies) -> {
-            if (!copies.isEmpty()) {
-                int bytes = copies.stream().mapToInt(copy -> copy.file().length).sum();
-                store.outlines().write(copies, () -> pace(askedMs, bytes, this::copyOutlines));
-                return;
-            }
-            copiedUpTo = Math.max(copiedUpTo, store.cold().outlinedEnd());
-            writingUpTo = copiedUpTo;
-            fetchedUpTo = copiedUpTo;
-            copyFiles();
-        }));
+        source.outlines(
+                store.cold().outlinedEnd(),
+                fetchedUpTo,
+                level,
+                OutlineStamps.ensured(source, ifAnswered((List<OutlineCopy> copies) -> {
+                    if (!copies.isEmpty()) {
+                        int bytes = copies.stream()
+                                .mapToInt(copy -> copy.file().length)
+                                .sum();
+                        store.outlines().write(copies, () -> pace(askedMs, bytes, this::copyOutlines), this::giveUp);
+                        return;
+                    }
+                    copiedUpTo = Math.max(copiedUpTo, store.cold().outlinedEnd());
+                    writingUpTo = copiedUpTo;
+                    fetchedUpTo = copiedUpTo;
+                    copyFiles();
+                })));
     }
 
     /** Outlines have no keys, so an index that isn't copied could only be built by fetching their segments. */
@@ -188,10 +194,16 @@ final class Import {
         store.copies().writeSegment(id, file, isHere -> {
             if (isHere) {
                 written.run();
-            } else if (!stopped) {
-                done.accept(null);
+            } else {
+                giveUp();
             }
         });
+    }
+
+    private void giveUp() {
+        if (!stopped) {
+            done.accept(null);
+        }
     }
 
     /** A replica that lacks only a little of the history reads that for its keys, which is less work than a copy of the whole index. */
@@ -222,7 +234,9 @@ final class Import {
                 return;
             }
             whenWritten(() -> {
-                store.copies().writeRun(run, offset, pieces, beginWrite(end - offset));
+                // The keys of a damaged run are got when the replica loads, from any peer or from the history.
+                Runnable written = beginWrite(end - offset);
+                store.copies().writeRun(run, offset, pieces, _ -> written.run());
                 if (end == run.bytes()) {
                     runs.remove();
                 }

@@ -80,11 +80,13 @@ record Peers(Reactor reactor, String node, int shard) implements PeerCopies {
                 if (piece == null) {
                     onFailure.run();
                 } else {
-                    into.writeRun(
-                            runs.getFirst(),
-                            offset,
-                            List.of(piece),
-                            () -> copyRuns(peer, runs, offset + piece.length, into, then, onFailure));
+                    into.writeRun(runs.getFirst(), offset, List.of(piece), isIntact -> {
+                        if (isIntact) {
+                            copyRuns(peer, runs, offset + piece.length, into, then, onFailure);
+                        } else {
+                            onFailure.run();
+                        }
+                    });
                 }
             });
         }

@@ -9,6 +9,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.archive.tier.Evictor;
 import pay.tessaly.cluster.archive.upload.ArchiveGate;
@@ -255,6 +256,9 @@ final class Replica {
             tickedAtEntry = store.log().applied().index();
             applier.lagging().tick();
         }
+        if (voter != null && voter.asLeader(_ -> true)) {
+            store.outlines().noteApplied(store.log().lineage());
+        }
         store.tick(applier);
         evictor.tick(applier::current);
         if (mayRefill()) {
@@ -274,7 +278,7 @@ final class Replica {
      * ended.
      */
     private boolean mayRefill() {
-        return isShort()
+        return store.cold().lacksAny()
                 && running == null
                 && shard().involves(shared.node())
                 && store.history().end() >= store.cold().outlinedEnd()
@@ -282,9 +286,11 @@ final class Replica {
                 && !shared.storage().isNearlyFull();
     }
 
-    /** Whether it lacks segments that two stores aren't known to have. Only while it is loaded. */
+    /** Whether it lacks segments that two stores aren't known to have, or knows of damage to its history. Only while it is loaded. */
     boolean isShort() {
-        return store.cold().lacksAny();
+        boolean mayTell = reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_7);
+        return store.cold().lacksAny()
+                || (mayTell && !store.scrubber().damaged().isEmpty());
     }
 
     long applyLagTicks() {
@@ -417,8 +423,9 @@ final class Replica {
         }
     }
 
-    /** For a term as leader that starts now. */
+    /** For a term as leader that starts now. The machine has applied the whole log. */
     ArchiveGate newGate(LazyApplier machine, Executor guard) {
+        store.outlines().noteApplied(store.log().lineage());
         return new ArchiveGate(shared.archiver(), reactor, id, store, machine, guard);
     }
 

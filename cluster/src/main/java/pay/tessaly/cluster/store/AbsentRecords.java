@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Evicted;
 import pay.tessaly.base.ShardHistory.Item;
 
 /** The records of a history whose segments are absent, as its loop reads them: from an outline if that has kept them, or else once they are fetched. */
@@ -16,7 +17,7 @@ final class AbsentRecords {
     interface Pages {
         /**
          * @param aheadBytes how much more will soon be asked for
-         * @throws pay.tessaly.base.Evicted if they have yet to be fetched
+         * @throws Evicted if they have yet to be fetched
          */
         byte[] recordsOf(Outline outline, Outline.Page page, int aheadBytes);
 
@@ -53,11 +54,11 @@ final class AbsentRecords {
         return listed != null || listing.outline().form() != Outline.Form.BARE ? listed : fetch(listing, position);
     }
 
-    /** Null unless its outline has kept the whole record. */
-    @Nullable
-    Item readIfKept(long position) {
-        Item listed = listingAt(position).itemAt(position);
-        return listed == null || listed.local() == null ? null : listed;
+    /** Whether the record has left its outline by a rule that holds for every command that this replica has yet to apply. */
+    boolean hasLeft(long position) {
+        Outlines.Listing listing = listingAt(position);
+        Item listed = listing.itemAt(position);
+        return (listed == null || listed.local() == null) && !stored.outlines().isAhead(listing.outline());
     }
 
     private Outlines.Listing listingAt(long position) {
@@ -88,7 +89,11 @@ final class AbsentRecords {
             if (local != null) {
                 return local;
             }
-            records = pages.recordsOf(listing.outline(), page, aheadBytes);
+            try {
+                records = pages.recordsOf(listing.outline(), page, aheadBytes);
+            } catch (Evicted miss) {
+                throw stored.outlines().isAhead(listing.outline()) ? miss.byLaterRule() : miss;
+            }
         }
         return new Stretch(page.from(), page.to(), records).startsRecord(position)
                 ? HistoryFile.next(new Decoder(records, (int) (position - page.from()), records.length), position)

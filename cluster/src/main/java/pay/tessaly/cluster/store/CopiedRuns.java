@@ -2,6 +2,7 @@ package pay.tessaly.cluster.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Disk;
 
 /**
@@ -11,11 +12,16 @@ import pay.tessaly.cluster.host.Disk;
 final class CopiedRuns {
     private final Disk disk;
     private final String folder;
+    private final KeyHash hashing;
 
-    /** From the history's start on, with no gap. */
+    /** From the history's start on, with no gap. Each has been checked. */
     private final List<RunId> whole = new ArrayList<>();
 
-    CopiedRuns(Disk disk, String folder) {
+    /** How much of the next run has come, and is intact. */
+    private long intactBytes;
+
+    CopiedRuns(Disk disk, String folder, KeyHash hashing) {
+        this.hashing = hashing;
         this.disk = disk;
         this.folder = folder;
     }
@@ -36,12 +42,51 @@ final class CopiedRuns {
         } finally {
             file.close();
         }
-        if (end == run.bytes() && run.from() == coveredUpTo()) {
+    }
+
+    /**
+     * Checks what has been written between two offsets. A run counts only if all of it has passed, and so have those before it.
+     *
+     * @throws CorruptException if it is damaged
+     */
+    void accept(RunId run, long offset, long end) {
+        if (run.from() != coveredUpTo() || offset != intactBytes) {
+            return;
+        }
+        boolean isLast = end == run.bytes();
+        RunFile copy = open(run);
+        try {
+            // A page may be cut off at either offset.
+            copy.check(offset - IndexRun.PAGE_BYTES, isLast ? copy.layout().mostBytes() : end - IndexRun.PAGE_BYTES);
+        } finally {
+            copy.close();
+        }
+        intactBytes = isLast ? 0 : end;
+        if (isLast) {
             whole.add(run);
         }
     }
 
-    long coveredUpTo() {
+    private RunFile open(RunId run) {
+        return RunFile.open(disk, nameOf(run), hashing, run.from(), run.upTo());
+    }
+
+    /**
+     * How far they can be used by an index that must end at a position. A run that has only each key's newest entry there can't be cut,
+     * since a key that was also written after that position would look new.
+     */
+    long usableUpTo(long end) {
+        for (RunId run : whole) {
+            if (run.upTo() > end) {
+                RunFile copy = open(run);
+                copy.close();
+                return copy.layout().completeFrom() <= end ? end : run.from();
+            }
+        }
+        return coveredUpTo();
+    }
+
+    private long coveredUpTo() {
         return whole.isEmpty() ? HistoryFile.START : whole.getLast().upTo();
     }
 
@@ -55,6 +100,7 @@ final class CopiedRuns {
 
     void delete() {
         whole.clear();
+        intactBytes = 0;
         if (!disk.list(folder).isEmpty()) {
             disk.delete(folder);
         }

@@ -8,24 +8,25 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.cluster.host.Disk;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Gives one replica's sealed segments and index runs to a peer, and takes a peer's. Neither kind of file ever changes, and each is valid on
  * every replica of the shard. So a copy needn't compress the history again, or read it for its keys. It is used on the replica's loop.
  */
 public final class FileCopies {
+    private static final Logger LOG = LoggerFactory.getLogger(FileCopies.class);
+
     private final Supplier<HistoryFile> file;
     private final Jobs jobs;
-    private final Disk disk;
 
     /** The runs that peers are copying. An open file outlasts the merge that deletes it. Only the worker uses this. */
-    private final Map<RunId, Disk.File> lent = new HashMap<>();
+    private final Map<RunId, RunFile> lent = new HashMap<>();
 
-    FileCopies(Supplier<HistoryFile> file, Jobs jobs, Disk disk) {
+    FileCopies(Supplier<HistoryFile> file, Jobs jobs) {
         this.file = file;
         this.jobs = jobs;
-        this.disk = disk;
     }
 
     /** The first so many that start at or after a position. */
@@ -86,26 +87,36 @@ public final class FileCopies {
                 () -> {
                     KeyIndex index = file.get().index();
                     List<RunId> runs = index.runs();
-                    runs.forEach(run -> lent.computeIfAbsent(run, _ -> disk.open(index.nameOf(run))));
+                    runs.forEach(run -> lent.computeIfAbsent(run, _ -> index.lend(run)));
                     return runs;
                 },
                 then);
     }
 
-    /** @param then given up to so many pieces in a row, and none if the run is no longer lent */
+    /** @param then given up to so many pieces in a row, and none if the run is no longer lent. Damage stops the replica, to be repaired */
     public void readRun(RunId run, long offset, int pieceBytes, int count, Consumer<List<byte[]>> then) {
-        jobs.get(
+        jobs.attempt(
                 () -> {
                     List<byte[]> pieces = new ArrayList<>();
-                    Disk.File open = lent.get(run);
+                    RunFile open = lent.get(run);
                     for (long at = offset;
                             open != null && at < run.bytes() && pieces.size() < count;
                             at += pieceBytes) {
-                        pieces.add(open.read(at, (int) Math.min(pieceBytes, run.bytes() - at)));
+                        int bytes = (int) Math.min(pieceBytes, run.bytes() - at);
+                        open.check(
+                                at,
+                                at + bytes < run.bytes()
+                                        ? at + bytes
+                                        : open.layout().mostBytes());
+                        pieces.add(open.file().read(at, bytes));
                     }
                     return pieces;
                 },
-                then);
+                then,
+                damage -> {
+                    then.accept(List.of());
+                    jobs.stopReplica(damage);
+                });
     }
 
     public void endLoans() {
@@ -114,14 +125,28 @@ public final class FileCopies {
 
     /** On the worker. */
     void closeLent() {
-        lent.values().forEach(Disk.File::close);
+        lent.values().forEach(RunFile::close);
         lent.clear();
     }
 
-    /** Pieces of a peer's run, in their order. The run is used once it is whole, and a snapshot that covers it has been installed. */
-    public void writeRun(RunId run, long offset, List<byte[]> pieces, Runnable then) {
+    /**
+     * Pieces of a peer's run, in their order. The run is used once it is whole, and a snapshot that covers it has been installed.
+     *
+     * @param then told whether they are intact. If not, neither this run nor a later one is used
+     */
+    public void writeRun(RunId run, long offset, List<byte[]> pieces, Consumer<Boolean> then) {
+        long end = offset + pieces.stream().mapToLong(piece -> piece.length).sum();
         jobs.runInTurn(() -> file.get().index().copies().write(run, offset, pieces));
-        jobs.run(() -> {}, then);
+        jobs.attempt(
+                () -> {
+                    file.get().index().copies().accept(run, offset, end);
+                    return true;
+                },
+                then,
+                damage -> {
+                    LOG.warn("a peer's index is left out: {}", damage.getMessage());
+                    then.accept(false);
+                });
     }
 
     /** Deletes the runs that were copied and not used. */

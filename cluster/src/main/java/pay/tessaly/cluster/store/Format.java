@@ -3,6 +3,7 @@ package pay.tessaly.cluster.store;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Disk;
@@ -45,7 +46,14 @@ public enum Format {
     }
 
     Encoder header(FeatureLevel level) {
-        return new Encoder().checked(new Encoder().text(name()).number(level.number()));
+        return header(level, _ -> {});
+    }
+
+    /** @param note is skipped by every reader that doesn't know it, in any release */
+    Encoder header(FeatureLevel level, Encodable note) {
+        Encoder header = new Encoder().text(name()).number(level.number());
+        note.write(header);
+        return new Encoder().checked(header);
     }
 
     /** Returns false if the header is damaged. */
@@ -56,6 +64,13 @@ public enum Format {
     /** Returns null if the header is damaged. */
     @Nullable
     FeatureLevel readLevel(Decoder in, String file) {
+        Versioned header = readNoted(in, file);
+        return header == null ? null : header.level;
+    }
+
+    /** The header's level, and its note as the payload. Null if it is damaged. */
+    @Nullable
+    Versioned readNoted(Decoder in, String file) {
         Decoder header = in.checked();
         byte[] expected = new Encoder().text(name()).toBytes();
         // An intact record that says something else was meant for another place.
@@ -70,7 +85,7 @@ public enum Format {
                     "%s is in the format %s version %d, but this release reads %s up to version %d. Run the release that wrote it, or a later one."
                             .formatted(file, name(), version, name(), FeatureLevel.LATEST.number()));
         }
-        return FeatureLevel.of(version);
+        return new Versioned(FeatureLevel.of(version), header);
     }
 
     /** Replaces a file whose one payload has had the same form in every release. */

@@ -111,8 +111,8 @@ final class History implements ShardHistory {
     @Override
     public @Nullable Item readIfAtHand(long position) {
         Item item = tryRead(position);
-        if (item == null && isAbsent(position)) {
-            return absent.readIfKept(position);
+        if (item == null && isAbsent(position) && absent.hasLeft(position)) {
+            return null;
         }
         return item != null ? item : read(position);
     }

@@ -35,6 +35,10 @@ final class HistoryFile {
     private static final Logger LOG = LoggerFactory.getLogger(HistoryFile.class);
     private static final int INDEX_STEP_BYTES = 1 << 20;
     private static final long NO_DAMAGE = -1;
+    private static final long NOT_FOUND = 0;
+
+    /** How far one search looks back for the start of damage. It may run on the reactor, and a lost stretch may have gigabytes. */
+    private static final int SEARCHED_BYTES = MAX_RECORD_BYTES + STRETCH_BYTES;
 
     /** An index that is built from the history gets a run for about so many keys. */
     private static final int KEYS_PER_RUN = 1 << 18;
@@ -55,6 +59,9 @@ final class HistoryFile {
 
     /** Whether the index was deleted for damage, and has yet to catch up. */
     private boolean rebuildsIndex;
+
+    /** Whether the index is being built, and has just been given one of several runs. */
+    private boolean mergesFirst;
 
     HistoryFile(Disk disk, String folder, HistoryChecksums checksums, DamageCounts counts) {
         this(disk, new FilterMemory(disk.spareMemoryBytes()), folder, checksums, counts, Storage.KEY_HASH_BITS);
@@ -277,9 +284,14 @@ final class HistoryFile {
     /**
      * For a position at which no intact record starts. It returns if that lies inside one, and so is merely wrong.
      *
-     * @throws CorruptException with the start of the damaged stretch
+     * @throws CorruptException with the start of the damaged stretch, or else with how far back it has searched for that
      */
     void requireInsideRecord(long position, long upTo) {
+        searchBack(position, position, upTo);
+    }
+
+    /** The same, for a search that has got so far. */
+    void searchBack(long position, long searchedFrom, long upTo) {
         long damageStart;
         int holesBefore;
         do {
@@ -287,21 +299,28 @@ final class HistoryFile {
             Stretch stretch = segments.stretchAt(position);
             if (stretch.records() == null) {
                 long first = position < outlines.end() ? stretch.from() : Math.max(outlines.end(), stretch.from());
-                damageStart = findDamage(first, position, upTo);
+                damageStart = findDamage(first, searchedFrom, position, upTo);
             } else {
                 damageStart = stretch.startsRecord(position) ? position : NO_DAMAGE;
             }
         } while (holes.get() != holesBefore);
+        if (damageStart == NOT_FOUND) {
+            throw CorruptException.deepInHistory(
+                    name + " is damaged around byte " + position, position, searchedFrom - SEARCHED_BYTES);
+        }
         if (damageStart != NO_DAMAGE) {
             throw corrupt(damageStart);
         }
     }
 
     /** Looks in the history's own file for the last intact record before a position, and no earlier than where one is known to start. */
-    private long findDamage(long first, long position, long upTo) {
+    private long findDamage(long first, long searchedFrom, long position, long upTo) {
         HistoryChecksums now = checksums;
-        long damageStart = 0;
-        for (long windowEnd = position; damageStart == 0 && windowEnd > first; windowEnd -= STRETCH_BYTES) {
+        long damageStart = NOT_FOUND;
+        for (long windowEnd = searchedFrom; damageStart == NOT_FOUND && windowEnd > first; windowEnd -= STRETCH_BYTES) {
+            if (windowEnd <= searchedFrom - SEARCHED_BYTES) {
+                return NOT_FOUND;
+            }
             long from = Math.max(first, windowEnd - STRETCH_BYTES);
             byte[] around = file.read(from, (int) Math.min(upTo - from, STRETCH_BYTES + MAX_RECORD_BYTES));
             for (int at = (int) (windowEnd - from) - 1; at >= 0; at--) {
@@ -317,29 +336,55 @@ final class HistoryFile {
         return Math.max(damageStart, first);
     }
 
+    /** Tries the record that is known to start at a position, or its outline if it is absent. */
+    Optional<CorruptException> damageAt(long position, long upTo) {
+        try {
+            if (position < upTo) {
+                var _ = isAbsent(position) ? outlines.fileAt(position) : records(position, upTo, 1);
+            }
+            return Optional.empty();
+        } catch (CorruptException damage) {
+            return Optional.of(damage);
+        }
+    }
+
     /** Makes the history ready to be read as far as a checkpoint. An index that can't be trusted is built again. */
     void prepare(long end) {
+        index.close();
+        var _ = prepare(end, Integer.MAX_VALUE);
+    }
+
+    /** The same in steps, since building an index may take hours. Returns whether it is ready. */
+    boolean prepareSome(long end) {
+        return prepare(end, 1);
+    }
+
+    private boolean prepare(long end, int steps) {
         if (Math.max(size(), outlines.end()) < end) {
             requireInsideRecord(size(), end);
         }
         try {
-            openIndex(end);
+            openAndIndex(end, steps);
         } catch (CorruptException damage) {
             if (damage.part() != CorruptException.Part.INDEX) {
                 throw damage;
             }
             dropIndex(damage.getMessage());
-            openIndex(end);
+            openAndIndex(end, steps);
         }
-        if (rebuildsIndex) {
+        boolean isReady = index.coveredUpTo() == end;
+        if (isReady && rebuildsIndex) {
             rebuildsIndex = false;
             counts.countRepaired(DamageCounts.Part.INDEX);
         }
+        return isReady;
     }
 
-    private void openIndex(long end) {
-        index.open();
-        indexUpTo(end);
+    private void openAndIndex(long end, int steps) {
+        if (!index.isOpen()) {
+            index.open();
+        }
+        indexUpTo(end, steps);
     }
 
     /** Only while nothing reads it. */
@@ -359,19 +404,25 @@ final class HistoryFile {
 
     /** Must never run ahead of the durable checkpoint, or a replay would find records from its own future. */
     void indexUpTo(long end) {
+        indexUpTo(end, Integer.MAX_VALUE);
+    }
+
+    /** Each step adds a run, or merges for a while. */
+    private void indexUpTo(long end, int steps) {
         if (index.coveredUpTo() > end) {
             throw CorruptException.inIndex("the index of " + name + " is newer than its checkpoint");
         }
-        while (index.coveredUpTo() < end) {
+        for (int left = steps; left > 0 && index.coveredUpTo() < end; left--) {
+            if (mergesFirst && index.mergeSome()) {
+                continue;
+            }
             IndexEntries entries = new IndexEntries(0);
             long position = index.coveredUpTo();
             while (position < end && entries.size() < KEYS_PER_RUN) {
                 position = collectKeys(position, end, entries);
             }
             index.add(entries, position);
-            if (position < end) {
-                index.mergeAll();
-            }
+            mergesFirst = position < end;
         }
     }
 

@@ -27,7 +27,7 @@ final class IndexMerge {
                 if (nextPage >= run.layout().pages()) {
                     return false;
                 }
-                entries = run.readPages(nextPage, IndexRun.PAGES_PER_READ);
+                entries = run.stored().readPages(nextPage, IndexRun.PAGES_PER_READ);
                 nextPage += IndexRun.PAGES_PER_READ;
                 at = 0;
             }

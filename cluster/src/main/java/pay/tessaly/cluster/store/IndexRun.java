@@ -2,9 +2,7 @@ package pay.tessaly.cluster.store;
 
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.LongLongBiConsumer;
-import java.lang.foreign.MemorySegment;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.Decoder;
 import pay.tessaly.base.ShardHistory.Item;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Disk;
@@ -25,13 +23,25 @@ final class IndexRun {
     /** For a reader of all its pages. */
     static final int PAGES_PER_READ = 128;
 
-    private static final int LINES_PER_READ = 1 << 14;
-
     /** A line has more only if one of its keys was written very often. */
     private static final int MAX_PREFETCHED_PAGES = 8;
 
-    /** Which run it is, and where its parts lie. */
-    record Layout(KeyHash hashing, long from, long upTo, long entries) {
+    /**
+     * Which run it is, and where its parts lie.
+     *
+     * @param completeFrom it has an entry for each record from here on. Before that it may have only each key's newest, as releases before
+     *     0.7 wrote them. A header that doesn't say is taken for such a one
+     */
+    record Layout(KeyHash hashing, long from, long upTo, long entries, long completeFrom) {
+        Layout(KeyHash hashing, long from, long upTo, long entries) {
+            this(hashing, from, upTo, entries, from);
+        }
+
+        /** Its file may be a little shorter. */
+        long mostBytes() {
+            return pageStart(pages());
+        }
+
         /** One more follows them, to say where the last one's entries end. */
         long lines() {
             return entries / FilterLine.KEYS + 1;
@@ -56,57 +66,40 @@ final class IndexRun {
         }
     }
 
-    private final String name;
+    private final RunFile stored;
     private final Disk.File file;
     private final Layout layout;
     private final long salt;
     private final FilterMemory memory;
     private final FilterMemory.Filter filter;
 
-    private IndexRun(String name, Disk.File file, FilterMemory memory, Layout layout) {
+    private IndexRun(RunFile stored, FilterMemory memory) {
         this.memory = memory;
-        this.name = name;
-        this.file = file;
-        this.layout = layout;
+        this.stored = stored;
+        file = stored.file();
+        layout = stored.layout();
         salt = layout.salt();
-        checkFilter();
+        stored.check(HEADER_BYTES, layout.pageStart(0));
         filter = memory.open(file, HEADER_BYTES, layout.pageStart(0) - HEADER_BYTES);
     }
 
     /** @throws CorruptException if its header or filter is damaged, or it is another history's */
     static IndexRun open(Disk disk, FilterMemory memory, String name, KeyHash hashing, long from, long upTo) {
-        Disk.File file = disk.open(name);
+        RunFile stored = RunFile.open(disk, name, hashing, from, upTo);
         try {
-            Decoder in = new Decoder(file.read(0, HEADER_BYTES));
-            int salt = (int) new Layout(hashing, from, upTo, 0).salt();
-            Decoder entries = Format.INDEX.readHeader(in, name) ? in.checked(salt) : null;
-            if (entries == null) {
-                throw damaged(name);
-            }
-            return new IndexRun(name, file, memory, new Layout(hashing, from, upTo, entries.number()));
+            return new IndexRun(stored, memory);
         } catch (CorruptException damage) {
-            file.close();
+            stored.close();
             throw damage;
         }
     }
 
-    /** By reads, since a bad sector under the mapping would stop the process. */
-    private void checkFilter() {
-        for (long first = 0; first <= layout.lines(); first += LINES_PER_READ) {
-            int lines = (int) Math.min(LINES_PER_READ, layout.lines() + 1 - first);
-            MemorySegment read =
-                    MemorySegment.ofArray(file.read(HEADER_BYTES + first * FilterLine.BYTES, lines * FilterLine.BYTES));
-            for (long line = 0; line < lines; line++) {
-                if (read.byteSize() < (line + 1) * FilterLine.BYTES
-                        || FilterLine.ask(read, line, salt + first + line, 0) == FilterLine.Verdict.DAMAGED) {
-                    throw damaged(name);
-                }
-            }
-        }
+    String name() {
+        return stored.name();
     }
 
-    String name() {
-        return name;
+    RunFile stored() {
+        return stored;
     }
 
     RunId id() {
@@ -127,7 +120,7 @@ final class IndexRun {
     private boolean mayHave(long line, long hash) {
         FilterLine.Verdict verdict = FilterLine.ask(filter.lines(), line, salt + line, hash);
         if (verdict == FilterLine.Verdict.DAMAGED) {
-            throw damaged(name);
+            throw RunFile.damaged(name());
         }
         return verdict == FilterLine.Verdict.PERHAPS;
     }
@@ -152,7 +145,7 @@ final class IndexRun {
         long[] entries = null;
         for (int high = lastPage; page < high; ) {
             int middle = (page + high) >>> 1;
-            long[] read = readPages(middle, 1);
+            long[] read = stored.readPages(middle, 1);
             if (read[read.length - 2] < hash) {
                 page = middle + 1;
             } else {
@@ -161,7 +154,7 @@ final class IndexRun {
             }
         }
         for (; page <= lastPage; page++, entries = null) {
-            entries = entries == null ? readPages(page, 1) : entries;
+            entries = entries == null ? stored.readPages(page, 1) : entries;
             for (int at = 0; at < entries.length; at += 2) {
                 Item item = entries[at] == hash ? layout.hashing.recordOf(key, hash, entries[at + 1], records) : null;
                 if (item != null || entries[at] > hash) {
@@ -180,34 +173,13 @@ final class IndexRun {
     /** Gives the hashes and places of the records before a position, in their order. */
     void forEachBefore(long end, LongLongBiConsumer action) {
         for (int page = 0; page < layout.pages(); page += PAGES_PER_READ) {
-            long[] entries = readPages(page, PAGES_PER_READ);
+            long[] entries = stored.readPages(page, PAGES_PER_READ);
             for (int at = 0; at < entries.length; at += 2) {
                 if (KeyHash.position(entries[at + 1]) < end) {
                     action.accept(entries[at], entries[at + 1]);
                 }
             }
         }
-    }
-
-    /** Hashes and places in turn, of up to so many pages. */
-    long[] readPages(int first, int most) {
-        int count = (int) Math.min((long) most * PAGE_ENTRIES, layout.entries - (long) first * PAGE_ENTRIES);
-        long[] entries = new long[2 * count];
-        Decoder in = new Decoder(file.read(layout.pageStart(first), Math.ceilDiv(count, PAGE_ENTRIES) * PAGE_BYTES));
-        for (int page = first, at = 0; at < entries.length; page++) {
-            Decoder words = in.checked((int) salt + page);
-            if (words == null) {
-                throw damaged(name);
-            }
-            while (words.remaining() > 0) {
-                entries[at++] = words.fixed64();
-            }
-        }
-        return entries;
-    }
-
-    private static CorruptException damaged(String name) {
-        return CorruptException.inIndex(name + " is damaged, or is of another history");
     }
 
     void close() {

@@ -33,7 +33,9 @@ final class IndexRunWriter {
         salt = layout.salt();
         file = disk.open(name + DRAFT);
         pagesPosition = layout.pageStart(0);
-        unwrittenLines = Format.INDEX.header().checked(new Encoder().number(layout.entries()), (int) salt);
+        unwrittenLines = Format.INDEX
+                .header()
+                .checked(new Encoder().number(layout.entries()).number(layout.completeFrom()), (int) salt);
         unwrittenLines.raw(new byte[IndexRun.HEADER_BYTES], 0, IndexRun.HEADER_BYTES - unwrittenLines.size());
     }
 

@@ -58,7 +58,7 @@ final class KeyIndex {
         this.disk = disk;
         this.folder = folder;
         this.hashing = hashing;
-        copies = new CopiedRuns(disk, folder + "-copy");
+        copies = new CopiedRuns(disk, folder + "-copy", hashing);
     }
 
     /** @throws CorruptException if a run is damaged */
@@ -83,6 +83,10 @@ final class KeyIndex {
         padding = IndexPadding.open(disk, memory, folder.substring(0, folder.lastIndexOf('/')));
         memory.countPadding(paddedKeys());
         isOpen = true;
+    }
+
+    boolean isOpen() {
+        return isOpen;
     }
 
     KeyHash hashing() {
@@ -142,14 +146,35 @@ final class KeyIndex {
 
     /** About how much of the disk it takes. */
     synchronized long bytes() {
-        return runs.stream()
-                .mapToLong(run -> run.layout().pageStart(run.layout().pages()))
-                .sum();
+        return runs.stream().mapToLong(run -> run.layout().mostBytes()).sum();
     }
 
     /** Oldest first. For the worker. */
     List<RunId> runs() {
         return runs.stream().map(IndexRun::id).toList();
+    }
+
+    /** A second handle, which outlasts the merge that deletes the file. For the worker. */
+    RunFile lend(RunId run) {
+        return RunFile.open(disk, nameOf(run), hashing, run.from(), run.upTo());
+    }
+
+    /**
+     * Reads so many of its {@link #bytes}, with the runs counted end to end. For the worker.
+     *
+     * @return where to go on, which is 0 after the end
+     * @throws CorruptException if they are damaged
+     */
+    long check(long from, int bytes) {
+        long start = 0;
+        for (IndexRun run : runs) {
+            long end = start + run.layout().mostBytes();
+            if (from < end && start < from + bytes) {
+                run.stored().check(from - start, from + bytes - start);
+            }
+            start = end;
+        }
+        return from + bytes < start ? from + bytes : 0;
     }
 
     CopiedRuns copies() {
@@ -159,13 +184,14 @@ final class KeyIndex {
     /**
      * Puts a peer's runs in the place of its own, if they cover more. Either set is right, so a crash may leave any mixture of them.
      *
-     * @param checkpointedEnd of the durable checkpoint. No run may pass that, so one that does is cut there
+     * @param checkpointedEnd of the durable checkpoint. No run may pass that, so one that does is cut there, or left out
      * @throws CorruptException if one is damaged
      */
     void adoptCopies(long checkpointedEnd) {
-        if (Math.min(copies.coveredUpTo(), checkpointedEnd) > coveredUpTo()) {
+        long end = copies.usableUpTo(checkpointedEnd);
+        if (end > coveredUpTo()) {
             List<IndexRun> old = List.copyOf(runs);
-            List<IndexRun> adopted = openCopies(checkpointedEnd);
+            List<IndexRun> adopted = openCopies(end);
             synchronized (this) {
                 stopMerges();
                 runs.clear();
@@ -200,17 +226,14 @@ final class KeyIndex {
         return opened;
     }
 
-    /**
-     * A run with only the copy's entries for the records before a position. That needs an entry for each record around the position: with
-     * only a key's newest, a key that was also written after it would look new. Releases before 0.7 kept only those, but no cut lies in
-     * their stretches. It is at a fresh snapshot, or at a checkpoint that let keys leave the outlines, which needs level V0_7.
-     */
+    /** A run with only the copy's entries for the records before a position. */
     private IndexRun cutCopy(RunId copy, long end) {
         IndexRun whole = IndexRun.open(disk, memory, copies.nameOf(copy), hashing, copy.from(), copy.upTo());
         try {
             long[] entries = {0};
             whole.forEachBefore(end, (_, _) -> entries[0]++);
-            IndexRunWriter cut = start(copy.from(), end, entries[0]);
+            IndexRunWriter cut =
+                    start(copy.from(), end, entries[0], whole.layout().completeFrom());
             whole.forEachBefore(end, (hash, place) -> {
                 cut.add(hash, place);
                 if (--entries[0] % KEYS_PER_SYNC == 0) {
@@ -226,7 +249,7 @@ final class KeyIndex {
     /** Takes the keys of the stretch that comes next. They are durable on return. */
     void add(IndexEntries entries, long upTo) {
         if (upTo > coveredUpTo()) {
-            IndexRunWriter run = start(coveredUpTo(), upTo, entries.size());
+            IndexRunWriter run = start(coveredUpTo(), upTo, entries.size(), coveredUpTo());
             entries.writeSorted(run);
             replace(List.of(), run.finish());
         }
@@ -273,12 +296,20 @@ final class KeyIndex {
         }
         List<IndexRun> inputs = List.copyOf(runs.subList(first, runs.size()));
         if (inputs.size() > 1) {
-            merges.add(new IndexMerge(inputs, start(inputs.getFirst().layout().from(), coveredUpTo(), entries)));
+            long from = inputs.getFirst().layout().from();
+            long completeFrom = inputs.stream()
+                    .map(IndexRun::layout)
+                    .filter(input -> input.completeFrom() > input.from())
+                    .mapToLong(IndexRun.Layout::completeFrom)
+                    .max()
+                    .orElse(from);
+            merges.add(new IndexMerge(inputs, start(from, coveredUpTo(), entries, completeFrom)));
         }
     }
 
-    private IndexRunWriter start(long from, long upTo, long entries) {
-        return new IndexRunWriter(disk, memory, nameOf(from, upTo), new IndexRun.Layout(hashing, from, upTo, entries));
+    private IndexRunWriter start(long from, long upTo, long entries, long completeFrom) {
+        return new IndexRunWriter(
+                disk, memory, nameOf(from, upTo), new IndexRun.Layout(hashing, from, upTo, entries, completeFrom));
     }
 
     String nameOf(RunId run) {

@@ -23,16 +23,25 @@ record KeyRepair(
         Runnable later = () -> loop.schedule(PAUSE_MS, again);
         peers.copyIndex(position, copies, isCopied -> {
             if (isCopied) {
-                jobs.attempt(() -> adopt(checkpointedEnd), _ -> again.run(), _ -> fetch(position, later));
+                jobs.attempt(
+                        () -> adopt(checkpointedEnd),
+                        coveredUpTo -> {
+                            if (coveredUpTo > position) {
+                                again.run();
+                            } else {
+                                fetch(position, later);
+                            }
+                        },
+                        _ -> fetch(position, later));
             } else {
                 fetch(position, later);
             }
         });
     }
 
-    private boolean adopt(long checkpointedEnd) {
+    private long adopt(long checkpointedEnd) {
         file.get().index().adoptCopies(checkpointedEnd);
-        return true;
+        return file.get().index().coveredUpTo();
     }
 
     private void fetch(long position, Runnable then) {

@@ -69,6 +69,13 @@ public record Lineage(List<Sample> samples, LogPosition end) implements Encodabl
         return samples.subList(Math.max(0, samples.size() - count), samples.size());
     }
 
+    /** Whether an entry that some replica knew to be committed is among these. One that a forced start gave up never is. */
+    boolean includes(LogPosition entry) {
+        return entry.index() <= end.index()
+                && fitOneLog(end, entry)
+                && samples.stream().allMatch(sample -> fitOneLog(sample.position, entry));
+    }
+
     /** Whether no one log can have both histories. */
     public boolean conflictsWith(Lineage other) {
         List<LogPosition> theirs = other.positions();

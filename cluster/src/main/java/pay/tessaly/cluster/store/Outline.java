@@ -15,8 +15,10 @@ import pay.tessaly.base.ShardHistory;
  * are known when they are fetched. Its file has a table of pages, and then compressed listings of the records.
  *
  * @param digest the sealed segment's, so that a backup which has that needn't fetch it again. It is 0 in the old form
+ * @param asOf its <b>stamp</b>: no command after this entry needs a record that it lacks, but an earlier one may. An outline is stamped
+ *     when it leaves the replica that made it. Until then this is empty, since that replica applies no earlier command again
  */
-record Outline(Form form, long digest, List<Page> pages) {
+record Outline(Form form, long digest, List<Page> pages, LogPosition asOf) {
     /** A file's table lies within so many first bytes. */
     static final int TABLE_BYTES = 8 << 10;
 
@@ -50,12 +52,12 @@ record Outline(Form form, long digest, List<Page> pages) {
     /** From the start of a file. Null if its table is damaged, or is another shard's. */
     static @Nullable Outline read(String folder, byte[] file) {
         Decoder in = new Decoder(file);
-        FeatureLevel level = Format.OUTLINE.readLevel(in, folder);
-        Decoder table = level == null ? null : in.checked();
-        if (level == null || table == null || !table.takeTextEquals(folder)) {
+        Format.Versioned header = Format.OUTLINE.readNoted(in, folder);
+        Decoder table = header == null ? null : in.checked();
+        if (header == null || table == null || !table.takeTextEquals(folder)) {
             return null;
         }
-        Form form = level.atLeast(FeatureLevel.V0_7) ? table.choice(Form.ALL) : Form.OLD;
+        Form form = header.level().atLeast(FeatureLevel.V0_7) ? table.choice(Form.ALL) : Form.OLD;
         long digest = form == Form.OLD ? 0 : table.fixed64();
         List<Page> pages = new ArrayList<>();
         int offset = file.length - in.remaining();
@@ -63,7 +65,28 @@ record Outline(Form form, long digest, List<Page> pages) {
             pages.add(new Page(from, from + table.count(), table.fixed32(), offset, table.count()));
             offset += pages.getLast().length;
         }
-        return new Outline(form, digest, pages);
+        return new Outline(form, digest, pages, stampIn(header));
+    }
+
+    private static LogPosition stampIn(Format.Versioned header) {
+        return header.payload().remaining() == 0 ? LogPosition.EMPTY : LogPosition.read(header.payload());
+    }
+
+    static boolean isStamped(byte[] file) {
+        Format.Versioned header = Format.OUTLINE.readNoted(new Decoder(file), Outlines.FOLDER);
+        return header != null && !stampIn(header).equals(LogPosition.EMPTY);
+    }
+
+    /** The file with this stamp, unless it has one. A stamp is true for as long as the records stay the same. */
+    static byte[] stamped(byte[] file, LogPosition asOf) {
+        Decoder in = new Decoder(file);
+        FeatureLevel level = Format.OUTLINE.readLevel(in, Outlines.FOLDER);
+        return level == null || isStamped(file) || asOf.equals(LogPosition.EMPTY)
+                ? file
+                : Format.OUTLINE
+                        .header(level, asOf)
+                        .raw(file, file.length - in.remaining(), in.remaining())
+                        .toBytes();
     }
 
     /** The pages that share a listing with the one that has a position. Only the last of them has a length, if any does. */

@@ -10,6 +10,15 @@ import pay.tessaly.base.Encoder;
  * @param isEvicted whether the sender has read its segment back from two stores. Otherwise the peer must get the segment too
  */
 public record OutlineCopy(boolean isEvicted, byte[] file) implements Encodable {
+    /** Releases before 0.8 send none with a stamp. */
+    public boolean isStamped() {
+        return Outline.isStamped(file);
+    }
+
+    public OutlineCopy stamped(LogPosition asOf) {
+        return new OutlineCopy(isEvicted, Outline.stamped(file, asOf));
+    }
+
     @Override
     public void write(Encoder out) {
         out.flag(isEvicted).bytes(file);

@@ -41,8 +41,8 @@ public final class OutlineExchange {
                                     && outlines().at(at).to() <= checkpointedEnd
                                     && bytes < maxBytes;
                             at = outlines().at(at).to()) {
-                        copies.add(new OutlineCopy(
-                                at < outlines().evictedEnd(), outlines().fileAt(at)));
+                        byte[] stamped = outlines().stamped(outlines().fileAt(at));
+                        copies.add(new OutlineCopy(at < outlines().evictedEnd(), stamped));
                         bytes += copies.getLast().file().length;
                     }
                     return copies;
@@ -62,14 +62,15 @@ public final class OutlineExchange {
                 () -> {
                     if (position
                             < (to == 0 ? outlines().evictedEnd() : outlines().end())) {
-                        return outlines().fileAt(position);
+                        return outlines().stamped(outlines().fileAt(position));
                     }
                     return to == 0
                             ? new byte[0]
                             : outlines()
-                                    .draft(Outline.Form.OLD, 0, position)
-                                    .addAll(file.get().recordsReaching(position, to, to), _ -> false)
-                                    .finish();
+                                    .stamped(outlines()
+                                            .draft(Outline.Form.OLD, 0, position)
+                                            .addAll(file.get().recordsReaching(position, to, to), _ -> false)
+                                            .finish());
                 },
                 then);
     }
@@ -81,14 +82,47 @@ public final class OutlineExchange {
         });
     }
 
-    /** Takes a peer's: the next ones, or one in place of a damaged one. */
-    public void write(List<OutlineCopy> copies, Runnable then) {
-        jobs.get(
-                () -> copies.stream()
-                        .map(copy -> outlines().put(copy.file(), copy.isEvicted()))
-                        .toList(),
-                taken -> scrubber.noteRepaired(
-                        taken.getFirst().from(), taken.getLast().to(), then));
+    /**
+     * Takes a peer's next ones, which must be stamped.
+     *
+     * @param onDamage is run instead if any is damaged
+     */
+    public void write(List<OutlineCopy> copies, Runnable then, Runnable onDamage) {
+        take(copies, Long.MAX_VALUE, then, onDamage);
+    }
+
+    /**
+     * The same for one in place of a damaged or lost one.
+     *
+     * @param otherwise is run instead if it is damaged or goes beyond the history. A replica deletes such a one whenever it is opened, so it
+     *     would take it again and again
+     */
+    public void mend(OutlineCopy copy, Runnable then, Runnable otherwise) {
+        take(List.of(copy), Math.max(scrubber.writtenEnd(), outlines().end()), then, otherwise);
+    }
+
+    private void take(List<OutlineCopy> copies, long upTo, Runnable then, Runnable otherwise) {
+        jobs.get(() -> putIfSound(copies, upTo), taken -> {
+            if (taken.isEmpty()) {
+                otherwise.run();
+            } else {
+                scrubber.noteRepaired(taken.getFirst().from(), taken.getLast().to(), then);
+            }
+        });
+    }
+
+    private List<Outline> putIfSound(List<OutlineCopy> copies, long upTo) {
+        if (!copies.stream().allMatch(copy -> outlines().isIntactUpTo(copy.file(), upTo))) {
+            return List.of();
+        }
+        return copies.stream()
+                .map(copy -> outlines().put(copy.file(), copy.isEvicted()))
+                .toList();
+    }
+
+    /** The state machine has applied these entries, so it needs nothing that an outline with such a stamp lacks. */
+    public void noteApplied(Lineage entries) {
+        outlines().noteApplied(entries);
     }
 
     /**

@@ -51,7 +51,7 @@ public final class OutlineMaker {
                     byte[] records = from < reach ? file.get().recordsReaching(from, reach, upTo) : new byte[0];
                     boolean isDue = records.length > 0 && from + records.length <= rule.pinnedFrom();
                     if (isDue) {
-                        write(thinForm(), from, records, leaving(rule));
+                        outlines().put(outlines().make(thinForm(), segmentBytes, from, records, leaving(rule)), false);
                     }
                     return isDue;
                 },
@@ -67,19 +67,24 @@ public final class OutlineMaker {
         jobs.attempt(
                 () -> {
                     Outline outline = outlines().at(position);
-                    if (outline.form() != Outline.Form.OLD && outline.to() <= rule.pinnedFrom()) {
+                    if (outline.form() != Outline.Form.OLD && mayThin(outline, rule)) {
                         thin(outline, rule);
                     }
                     return outline;
                 },
                 outline -> {
-                    if (outline.form() == Outline.Form.OLD && outline.to() <= rule.pinnedFrom()) {
-                        remake(outline, thinForm(), () -> leaving(rule), then, _ -> then.run());
+                    if (outline.form() == Outline.Form.OLD && mayThin(outline, rule)) {
+                        remake(outline, thinForm(), LogPosition.EMPTY, () -> leaving(rule), then, _ -> then.run());
                     } else {
                         then.run();
                     }
                 },
                 damage -> report(damage, then));
+    }
+
+    /** The new file has no stamp, so a checkpoint must have passed the old one's. */
+    private boolean mayThin(Outline outline, Evictable rule) {
+        return outline.to() <= rule.pinnedFrom() && outlines().isBehindCheckpoint(outline);
     }
 
     private void thin(Outline outline, Evictable rule) {
@@ -124,7 +129,7 @@ public final class OutlineMaker {
                         next.run();
                         return;
                     }
-                    remake(outline, Outline.Form.KEYED, () -> unlistedIn(outline), next, why -> {
+                    remake(outline, Outline.Form.KEYED, outline.asOf(), () -> unlistedIn(outline), next, why -> {
                         LOG.warn("an index can't be built without the history from byte {}: {}", position, why);
                         then.run();
                     });
@@ -140,13 +145,17 @@ public final class OutlineMaker {
     private void remake(
             Outline outline,
             Outline.Form form,
+            LogPosition asOf,
             Supplier<Predicate<Item>> leaves,
             Runnable then,
             Consumer<String> onFailure) {
         cold.fetchWhole(
                 outline,
                 records -> jobs.attempt(
-                        () -> write(form, outline.from(), records, leaves.get()),
+                        () -> {
+                            byte[] made = outlines().make(form, segmentBytes, outline.from(), records, leaves.get());
+                            return outlines().put(Outline.stamped(made, asOf), false);
+                        },
                         _ -> then.run(),
                         damage -> report(damage, () -> onFailure.accept(String.valueOf(damage.getMessage())))),
                 onFailure);
@@ -158,10 +167,6 @@ public final class OutlineMaker {
      */
     private Outline.Form thinForm() {
         return file.get().index().hashing().bits() < Storage.KEY_HASH_BITS ? Outline.Form.KEYED : Outline.Form.BARE;
-    }
-
-    private Outline write(Outline.Form form, long from, byte[] records, Predicate<Item> leaves) {
-        return outlines().put(outlines().make(form, segmentBytes, from, records, leaves), false);
     }
 
     private Predicate<Item> leaving(Evictable rule) {

@@ -68,6 +68,12 @@ final class Outlines {
     private volatile long end = HistoryFile.START;
     private volatile long evictedEnd = HistoryFile.START;
 
+    /** The entries of the durable checkpoint. Every rule that was used here is from no later than that. */
+    private volatile Lineage checkpointed = Lineage.EMPTY;
+
+    /** Those that the state machine has applied since, as far as is known. */
+    private volatile Lineage applied = Lineage.EMPTY;
+
     Outlines(Disk disk, String shardFolder) {
         this.disk = disk;
         this.shardFolder = shardFolder;
@@ -98,6 +104,35 @@ final class Outlines {
 
     long bytes() {
         return bytes.get();
+    }
+
+    void noteCheckpoint(Lineage entries) {
+        checkpointed = entries;
+    }
+
+    void noteApplied(Lineage entries) {
+        applied = entries;
+    }
+
+    /** Whether it is a peer's, and may lack records that the next commands need. */
+    boolean isAhead(Outline outline) {
+        return !isBehindCheckpoint(outline) && !applied.includes(outline.asOf());
+    }
+
+    /** Whether it has all that a replay needs too. */
+    boolean isBehindCheckpoint(Outline outline) {
+        return outline.asOf().equals(LogPosition.EMPTY) || checkpointed.includes(outline.asOf());
+    }
+
+    /** For a peer. */
+    byte[] stamped(byte[] file) {
+        return Outline.stamped(file, checkpointed.end());
+    }
+
+    /** Whether a peer's file is whole, and ends no later than a position. */
+    boolean isIntactUpTo(byte[] file, long position) {
+        Outline outline = Outline.read(shardFolder, file);
+        return outline != null && outline.to() <= position && outline.isIntactIn(file);
     }
 
     OutlineDraft draft(Outline.Form form, long digest, long from) {

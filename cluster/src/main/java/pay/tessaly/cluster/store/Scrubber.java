@@ -2,6 +2,7 @@ package pay.tessaly.cluster.store;
 
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
@@ -12,8 +13,8 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.host.CorruptException;
 
 /**
- * Finds damage in a history, and writes a peer's records over it. Damage to records that nobody reads would otherwise go
- * unseen until their other copies had gone too. It is used on the replica's loop.
+ * Finds damage in a history, its outlines and its index, and writes a peer's records over damaged ones. Damage to what nobody reads
+ * would otherwise go unseen until the other copies had gone too. It is used on the replica's loop.
  */
 public final class Scrubber {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
@@ -22,12 +23,20 @@ public final class Scrubber {
     /** While it is rewriting plain checksums. */
     private static final int REWRITE_STEP_BYTES = 2 << 20;
 
+    /** The damage that keeps the replica from going on. */
+    private record Awaited(long position, Runnable then) {}
+
     private final Supplier<HistoryFile> file;
     private final Jobs jobs;
     private final DamageCounts counts;
     private final NavigableSet<Long> damaged = new TreeSet<>();
     private long checkedUpTo = HistoryFile.START;
-    private @Nullable Runnable awaitingRepair;
+    private long indexCheckedUpTo;
+
+    /** The history's files have had all records before this. */
+    private long writtenEnd = HistoryFile.START;
+
+    private @Nullable Awaited awaited;
 
     Scrubber(Supplier<HistoryFile> file, Jobs jobs, DamageCounts counts) {
         this.file = file;
@@ -35,17 +44,32 @@ public final class Scrubber {
         this.counts = counts;
     }
 
-    /** A pass takes days in a long history, so a node that always began at its start might be restarted before it ever saw the end. */
-    void startAnywhere(RandomGenerator random) {
+    /**
+     * A pass takes days in a long history, so it starts anywhere: a node that always began at its start might be restarted before it ever
+     * saw the end. Lost segments are looked for at once, so that the replica never passes for whole without them.
+     */
+    void start(long end, RandomGenerator random) {
+        writtenEnd = end;
         HistoryFile history = file.get();
+        jobs.get(() -> damageFrom(HistoryFile.START, end), found -> found.ifPresent(this::report));
         long position = random.nextLong(
                 Math.max(history.segments().end(), history.outlines().end()));
         SegmentId drawn = history.segments().at(position);
         checkedUpTo = drawn != null ? drawn.from() : history.outlines().startUpTo(position);
+        indexCheckedUpTo = position % (history.index().bytes() + 1);
     }
 
-    /** Checks one more stretch of what is written. The task runs once that leaves no plain checksum. */
+    /** Tries the record at a position, and the first after it that no segment or outline has. A lost segment leaves a hole there. */
+    private Optional<CorruptException> damageFrom(long position, long end) {
+        HistoryFile history = file.get();
+        return history.damageAt(position, end).or(() -> history.damageAt(history.nextUnsealed(position), end));
+    }
+
+    /** Checks one more stretch of what is written, and of the index, whose damage stops the replica. The task runs once that leaves no plain checksum. */
     void step(long upTo, Runnable onAllSalted) {
+        writtenEnd = upTo;
+        long indexFrom = indexCheckedUpTo;
+        jobs.get(() -> file.get().index().check(indexFrom, STEP_BYTES), next -> indexCheckedUpTo = next);
         HistoryChecksums.Plain plain = file.get().plain();
         long from = checkedUpTo;
         if (!plain.equals(HistoryChecksums.Plain.ALL) && plain.from() < Math.min(upTo, plain.upTo())) {
@@ -107,21 +131,52 @@ public final class Scrubber {
     }
 
     void report(CorruptException damage) {
-        if (damaged.add(damage.position())) {
+        if (note(damage.position())) {
             LOG.error("{}; that stretch will be fetched from a peer", damage.getMessage());
-            counts.countFound(DamageCounts.Part.HISTORY);
+            searchOn(damage);
         }
     }
 
-    /** The task runs once no damage is known. */
-    void awaitRepair(CorruptException damage, Runnable then) {
+    private boolean note(long position) {
+        boolean isNew = damaged.add(position);
+        if (isNew) {
+            counts.countFound(DamageCounts.Part.HISTORY);
+        }
+        return isNew;
+    }
+
+    /** A peer sends nothing for a position inside a record. That is then repaired from where its stretch starts. */
+    private void searchOn(CorruptException damage) {
+        long position = damage.position();
+        if (damage.searchedFrom() == 0 || !damaged.contains(position)) {
+            return;
+        }
+        jobs.attempt(
+                () -> {
+                    file.get().searchBack(position, damage.searchedFrom(), Long.MAX_VALUE);
+                    return true;
+                },
+                _ -> forget(position, position + 1, () -> {}),
+                found -> {
+                    report(found);
+                    searchOn(found);
+                });
+    }
+
+    /**
+     * The task runs once this damage is repaired.
+     *
+     * @param end of the history
+     */
+    void awaitRepair(CorruptException damage, long end, Runnable then) {
+        writtenEnd = end;
         report(damage);
-        awaitingRepair = then;
+        awaited = new Awaited(damage.position(), then);
     }
 
     /** Whether the replica can't go on until a repair. */
     public boolean isBlocking() {
-        return awaitingRepair != null;
+        return awaited != null;
     }
 
     /** Where each damaged stretch starts. */
@@ -129,29 +184,49 @@ public final class Scrubber {
         return List.copyOf(damaged);
     }
 
+    long writtenEnd() {
+        return writtenEnd;
+    }
+
+    boolean knowsDamageBefore(long position) {
+        return damaged.lower(position) != null;
+    }
+
     /** @param records a peer's, from that position on */
     public void repair(long position, byte[] records, Runnable then) {
-        boolean blocking = isBlocking();
+        boolean isAwaited = awaited != null && awaited.position == position;
         jobs.run(
-                () -> overwrite(position, records, blocking),
+                () -> overwrite(position, records, isAwaited),
                 () -> noteRepaired(position, position + records.length, then));
     }
 
+    /** If the damage goes on, the rest is noted in the same step, so the replica never passes for whole in between. */
     void noteRepaired(long from, long to, Runnable then) {
+        long end = writtenEnd;
+        jobs.get(() -> damageFrom(to, end), rest -> {
+            rest.ifPresent(damage -> note(damage.position()));
+            forget(from, to, then);
+        });
+    }
+
+    private void forget(long from, long to, Runnable then) {
         NavigableSet<Long> covered = damaged.subSet(from, true, to, false);
         covered.forEach(_ -> counts.countRepaired(DamageCounts.Part.HISTORY));
         covered.clear();
         then.run();
-        Runnable waiting = awaitingRepair;
-        if (waiting != null && damaged.isEmpty()) {
-            awaitingRepair = null;
-            waiting.run();
+        Awaited waiting = awaited;
+        if (waiting != null && !damaged.contains(waiting.position)) {
+            awaited = null;
+            waiting.then.run();
         }
     }
 
-    private void overwrite(long position, byte[] records, boolean indexIsUnused) {
+    /** An absent segment is fetched a page at a time, so the first of these records may be here already through no fault of the index. */
+    private void overwrite(long position, byte[] records, boolean hasStoppedReplica) {
         HistoryFile history = file.get();
-        if (indexIsUnused && new Decoder(history.read(position, HistoryFile.MAX_RECORD_BYTES)).checked() != null) {
+        if (hasStoppedReplica
+                && !history.isAbsent(position)
+                && new Decoder(history.read(position, HistoryFile.MAX_RECORD_BYTES)).checked() != null) {
             history.dropIndex("an index disagrees with the record at byte " + position);
         }
         history.write(position, records, records.length);

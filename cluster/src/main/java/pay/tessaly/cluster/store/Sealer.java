@@ -56,7 +56,7 @@ final class Sealer {
     /** Starts on one segment, if one is due. */
     void tick(long checkpointedEnd, long historyEnd) {
         boolean isAllowed = pace.allows(historyEnd, storage.maySealLater());
-        if (hasTurn || !scrubber.damaged().isEmpty()) {
+        if (hasTurn) {
             return;
         }
         SegmentFolder segments = file.get().segments();
@@ -88,7 +88,7 @@ final class Sealer {
 
     /** @param upTo the end of a record, no earlier than {@code reach} */
     private void seal(long from, long reach, long upTo) {
-        hasTurn = turns.tryAcquire();
+        hasTurn = !scrubber.knowsDamageBefore(reach) && turns.tryAcquire();
         if (hasTurn) {
             pace.onSealing();
             jobs.attempt(() -> compress(from, reach, upTo), this::save, damage -> {

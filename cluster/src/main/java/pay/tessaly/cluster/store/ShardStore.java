@@ -125,7 +125,7 @@ public final class ShardStore {
         outlines = new OutlineExchange(this::file, jobs, scrubber);
         reads = new HistoryReads(this::file, jobs, scrubber, cold);
         sealer = new Sealer(this::file, jobs, scrubber, storage, loop);
-        copies = new FileCopies(this::file, jobs, storage.disk());
+        copies = new FileCopies(this::file, jobs);
         keys = new KeyRepair(this::file, jobs, loop, peers, copies, outliner);
     }
 
@@ -144,9 +144,11 @@ public final class ShardStore {
             return;
         }
         long end = start.checkpoint().historyEnd();
+        Lineage checkpointed = log.lineage();
         jobs.run(
                 () -> {
                     open(owner, start.plain());
+                    file().outlines().noteCheckpoint(checkpointed);
                     file().segments().deleteAfter(end);
                     file().outlines().deleteAfter(end);
                     Decoder named = Format.COPY_ID.read(storage.disk(), copyIdFile());
@@ -162,7 +164,7 @@ public final class ShardStore {
                     } else if (known == null || known.part() != CorruptException.Part.HISTORY) {
                         prepare(start.checkpoint(), then);
                     } else if (known.position() < end) {
-                        scrubber.awaitRepair(known, () -> prepare(start.checkpoint(), then));
+                        scrubber.awaitRepair(known, end, () -> prepare(start.checkpoint(), then));
                     } else {
                         LOG.error("{}; the log's replay writes that stretch again", known.getMessage());
                         storage.damage().countFound(DamageCounts.Part.HISTORY);
@@ -193,15 +195,17 @@ public final class ShardStore {
 
     private void prepare(Checkpoint start, Consumer<Pieces> then) {
         jobs.attempt(
-                () -> {
-                    file().prepare(start.historyEnd());
-                    return start.image();
-                },
-                image -> {
+                () -> file().prepareSome(start.historyEnd()),
+                isReady -> {
+                    lacksKeys = !isReady;
+                    if (!isReady) {
+                        prepare(start, then);
+                        return;
+                    }
                     found = null;
-                    scrubber.startAnywhere(loop.random());
+                    scrubber.start(start.historyEnd(), loop.random());
                     history = new History(file(), jobs, start.historyEnd(), new PageWaits(loop), fetched);
-                    then.accept(image);
+                    then.accept(start.image());
                 },
                 damage -> mend(damage, start, then));
     }
@@ -211,7 +215,7 @@ public final class ShardStore {
             lacksKeys = true;
             keys.start(damage.position(), start.historyEnd(), () -> prepare(start, then));
         } else {
-            scrubber.awaitRepair(damage, () -> prepare(start, then));
+            scrubber.awaitRepair(damage, start.historyEnd(), () -> prepare(start, then));
         }
     }
 
@@ -340,6 +344,11 @@ public final class ShardStore {
         });
     }
 
+    /** Whether it is unloaded for a repair, which may take hours. Its log is whole meanwhile. */
+    public boolean isMending() {
+        return found != null && (lacksKeys || scrubber.isBlocking());
+    }
+
     /** Whether it stays unloaded until the node starts again. */
     public boolean isHalted() {
         return halted;
@@ -350,7 +359,7 @@ public final class ShardStore {
      * write-ahead log from being trimmed, and the node's other shards would fill the disk.
      */
     public void tickUnloaded() {
-        if (found != null && (halted || lacksKeys || scrubber.isBlocking()) && isCheckpointDue()) {
+        if (found != null && (halted || isMending()) && isCheckpointDue()) {
             Checkpoint old = found.checkpoint();
             save(new Snapshot(state.applied, state.appliedMark, old.historyEnd(), old.image()), () -> {}, () -> {});
         }
@@ -378,20 +387,33 @@ public final class ShardStore {
     private void startCheckpoint(Images images) {
         saving = true;
         var draft = CheckpointFile.draft(wal.end(), state);
+        Lineage applied = log.lineage();
         List<Runnable> waiting = List.copyOf(awaitingCheckpoint);
         awaitingCheckpoint.clear();
         images.take(image -> {
             History current = reclaimed();
             current.flush();
-            save(draft, current.end(), image, current.startIndexing(), () -> waiting.forEach(Runnable::run));
+            save(draft, applied, current.end(), image, current.startIndexing(), () -> waiting.forEach(Runnable::run));
         });
     }
 
     private void save(Snapshot snapshot, Runnable indexing, Runnable then) {
-        save(CheckpointFile.draft(wal.end(), state), snapshot.historyEnd(), snapshot.pieces(), indexing, then);
+        save(
+                CheckpointFile.draft(wal.end(), state),
+                log.lineage(),
+                snapshot.historyEnd(),
+                snapshot.pieces(),
+                indexing,
+                then);
     }
 
-    private void save(CheckpointFile.Draft draft, long historyEnd, Pieces image, Runnable indexing, Runnable then) {
+    private void save(
+            CheckpointFile.Draft draft,
+            Lineage applied,
+            long historyEnd,
+            Pieces image,
+            Runnable indexing,
+            Runnable then) {
         saving = true;
         imageBytes = image.size();
         checkpointBytes = image.size();
@@ -403,6 +425,7 @@ public final class ShardStore {
                     HistoryChecksums.Plain plain = owner.marksFiles() ? file().plainSoFar() : file().plain();
                     draft.write(storage.disk(), shard, owner, plain, historyEnd, image);
                     file().setPlain(plain);
+                    file().outlines().noteCheckpoint(applied);
                     wal.keep(shard, position);
                     indexing.run();
                 },

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.base.Encoder;
 import pay.tessaly.base.ShardHistory.Item;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Disk;
@@ -112,6 +116,7 @@ class KeyIndexTest {
         stored.index().open();
 
         stored.index().copies().write(run, 0, List.of(peers));
+        stored.index().copies().accept(run, 0, peers.length);
         stored.index().adoptCopies(cut);
         checkpointed = cut;
         restart();
@@ -119,6 +124,103 @@ class KeyIndexTest {
         assertThat(history.find("k0")).extracting(Item::position).isEqualTo(earlier);
         assertThat(history.find("k1")).extracting(Item::position).isEqualTo(onlyOneBefore);
         assertThat(history.find("k2")).isNull();
+    }
+
+    /** As releases before 0.7 wrote it: with each key's newest entry, and a header that has only their number. */
+    private void indexAsAnOldRelease(String key, long newest) {
+        var layout = new IndexRun.Layout(stored.index().hashing(), HistoryFile.START, history.end(), 1);
+        String name = stored.index().nameOf(new RunId(layout.from(), layout.upTo(), 0));
+        var run = new IndexRunWriter(disk, filters, name, layout);
+        run.add(layout.hashing().of(key), layout.hashing().place(key, newest));
+        run.finish().close();
+        byte[] header = Format.INDEX
+                .header()
+                .checked(new Encoder().number(1), (int) layout.salt())
+                .toBytes();
+        byte[] file = requireNonNull(disk.read(name));
+        System.arraycopy(header, 0, file, 0, header.length);
+        disk.replace(name, file);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aRunOfAnOldReleaseIsCutOnlyAfterItsOwnStretch(boolean isInside) {
+        long earlier = history.append(1, "old", out -> out.number(1));
+        long newest = history.append(1, "old", out -> out.number(2));
+        history.flush();
+        indexAsAnOldRelease("old", newest);
+        checkpointed = history.end();
+        restart();
+        long cut = isInside ? newest : history.end();
+        checkpoint(IntStream.range(0, 10));
+        stored.index().mergeAll();
+        RunId run = stored.index().runs().getFirst();
+        assertThat(run.upTo()).isEqualTo(checkpointed);
+
+        copyAsAPeers(run, requireNonNull(disk.read(stored.index().nameOf(run))), Integer.MAX_VALUE);
+        stored.index().adoptCopies(cut);
+
+        assertThat(stored.index().coveredUpTo()).isEqualTo(isInside ? HistoryFile.START : cut);
+        checkpointed = cut;
+        restart();
+        assertThat(history.find("old")).extracting(Item::position).isEqualTo(isInside ? earlier : newest);
+    }
+
+    /** Returns whether every piece was found intact. */
+    private boolean copyAsAPeers(RunId run, byte[] file, int pieceBytes) {
+        stored.dropIndex("a test");
+        stored.index().open();
+        List<Boolean> verdicts = new ArrayList<>();
+        var copies = new FileCopies(() -> stored, new Jobs(Runnable::run, Runnable::run, _ -> {}));
+        for (int at = 0; at < file.length; at += pieceBytes) {
+            byte[] piece = Arrays.copyOfRange(file, at, Math.min(file.length, at + pieceBytes));
+            copies.writeRun(run, at, List.of(piece), verdicts::add);
+        }
+        return !verdicts.contains(false);
+    }
+
+    @Test
+    void damageAnywhereInARunIsNeitherLentNorAdoptedAndTheScrubberFindsIt() {
+        checkpoint(IntStream.range(0, 300));
+        RunId run = stored.index().runs().getFirst();
+        String name = stored.index().nameOf(run);
+        byte[] intact = requireNonNull(disk.read(name));
+        IntStream offsets = IntStream.iterate(intact.length - 1, at -> at >= IndexRun.HEADER_BYTES, at -> at - 257);
+        offsets.forEach(at -> {
+            byte[] damaged = intact.clone();
+            damaged[at] ^= 4;
+            Disk.File file = disk.open(name);
+            file.write(0, damaged, damaged.length);
+            file.close();
+            List<CorruptException> stops = new ArrayList<>();
+            Jobs jobs = new Jobs(Runnable::run, Runnable::run, stops::add);
+
+            var copies = new FileCopies(() -> stored, jobs);
+            copies.lendIndex(_ -> copies.readRun(
+                    run, 0, 1000, 100, pieces -> assertThat(pieces).isEmpty()));
+            copies.endLoans();
+            new Scrubber(() -> stored, jobs, damage).step(checkpointed, () -> {});
+            assertThat(stops).hasSize(2).allMatch(stop -> stop.part() == CorruptException.Part.INDEX);
+
+            assertThat(copyAsAPeers(run, damaged, 1000)).isFalse();
+            stored.index().adoptCopies(checkpointed);
+            assertThat(stored.index().runs()).isEmpty();
+
+            assertThat(copyAsAPeers(run, intact, 1000)).isTrue();
+            stored.index().adoptCopies(checkpointed);
+            assertThat(stored.index().runs()).containsExactly(run);
+        });
+    }
+
+    @Test
+    void aLongIndexIsBuiltInSteps() {
+        checkpoint(IntStream.range(0, 400_000));
+        stored.dropIndex("a test");
+
+        assertThat(stored.prepareSome(checkpointed)).isFalse();
+        assertThat(stored.prepareSome(checkpointed)).isTrue();
+
+        assertThat(history.find("k299999")).extracting(Item::position).isEqualTo(model.get("k299999"));
     }
 
     @Test

@@ -131,6 +131,48 @@ class OutlinesTest {
                         .toList());
     }
 
+    @ParameterizedTest
+    @EnumSource
+    void whatAPeersOutlineLacksIsFetchedUntilItsStampIsReached(Outline.Form form) {
+        SegmentId id = segments.getFirst();
+        evict(id, form);
+        Outlines outlines = stored.outlines();
+        outlines.put(Outline.stamped(outlines.fileAt(id.from()), new LogPosition(2, 50)), true);
+        long position = positions.get(1);
+
+        for (Lineage behind : List.of(Lineage.EMPTY, logUpTo(2, 49), forkedAt(50))) {
+            outlines.noteCheckpoint(behind);
+            assertThat(requireNonNull(history().readIfAtHand(position)).value().text())
+                    .isEqualTo(textOf(1));
+        }
+        outlines.noteApplied(logUpTo(2, 50));
+        assertThat(history().readIfAtHand(position)).isNull();
+        assertThat(outlines.isBehindCheckpoint(outlines.at(position))).isFalse();
+    }
+
+    private static Lineage logUpTo(int term, long index) {
+        return new Lineage(List.of(), new LogPosition(term, index));
+    }
+
+    /** After a forced start, a later term has other entries from that index on. */
+    private static Lineage forkedAt(long index) {
+        return new Lineage(List.of(new Lineage.Sample(new LogPosition(3, index), 2, 1)), new LogPosition(3, 900));
+    }
+
+    @Test
+    void anOutlineThatIsPassedOnKeepsItsFirstStamp() {
+        SegmentId id = segments.getFirst();
+        evict(id, Outline.Form.BARE);
+        Outlines outlines = stored.outlines();
+        outlines.noteCheckpoint(logUpTo(2, 50));
+        outlines.put(outlines.stamped(outlines.fileAt(id.from())), true);
+        outlines.noteCheckpoint(logUpTo(1, 7));
+
+        Outline passedOn = outlines.put(outlines.stamped(outlines.fileAt(id.from())), true);
+
+        assertThat(passedOn.asOf()).isEqualTo(new LogPosition(2, 50));
+    }
+
     @Test
     void aPositionInsideAnAbsentRecordIsRefused() {
         segments.forEach(id -> evict(id, Outline.Form.BARE));
@@ -188,6 +230,7 @@ class OutlinesTest {
         end = positions.get(first);
 
         stored.index().copies().write(run, 0, List.of(peers));
+        stored.index().copies().accept(run, 0, peers.length);
         stored.index().adoptCopies(end);
         stored.prepare(end);
 

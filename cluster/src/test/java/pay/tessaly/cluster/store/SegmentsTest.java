@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -110,6 +111,43 @@ class SegmentsTest {
         });
         assertThat(disk.read("shard/history", HistoryFile.START, (int) (positions.get(2500) - HistoryFile.START)))
                 .containsOnly(0);
+    }
+
+    @Test
+    void lostSegmentsAreKnownFromTheStartUntilTheLastIsMended() {
+        byte[] all = stored.records(HistoryFile.START, end, (int) end);
+        List<SegmentId> sealed = List.of(seal(0, 2000), seal(2000, 3000), seal(3000, 5000));
+        disk.delete(stored.segments().nameOf(sealed.getFirst()));
+        disk.delete(stored.segments().nameOf(sealed.getLast()));
+        History history = reopened();
+        Scrubber scrubber = new Scrubber(() -> stored, JOBS, new DamageCounts());
+
+        scrubber.start(end, new SplittableRandom(1));
+
+        for (int first : List.of(0, 1000, 3000, 4000)) {
+            assertThat(scrubber.damaged()).containsExactly(positions.get(first));
+            byte[] peers = Arrays.copyOfRange(all, (int) (positions.get(first) - HistoryFile.START), (int)
+                    (positions.get(first + 1000) - HistoryFile.START));
+            scrubber.repair(positions.get(first), peers, () -> {});
+        }
+        assertThat(scrubber.damaged()).isEmpty();
+        assertThat(texts(history)).hasSize(RECORDS);
+    }
+
+    @Test
+    void aReadDeepInALostSegmentLeavesTheSearchForItsStartToTheWorker() {
+        disk.delete(stored.segments().nameOf(seal(1000, 5000)));
+        History history = reopened();
+        long inside = positions.get(4900) + 1;
+        Scrubber scrubber = new Scrubber(() -> stored, JOBS, new DamageCounts());
+
+        assertThatThrownBy(() -> history.scan(inside, _ -> true))
+                .isInstanceOfSatisfying(CorruptException.class, damage -> {
+                    assertThat(damage.searchedFrom()).isGreaterThan(positions.get(3000));
+                    scrubber.report(damage);
+                });
+
+        assertThat(scrubber.damaged()).containsExactly(positions.get(1000), inside);
     }
 
     @Test

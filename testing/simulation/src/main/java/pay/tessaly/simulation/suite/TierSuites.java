@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import pay.tessaly.simulation.backup.CacheStories;
 import pay.tessaly.simulation.backup.EvictionStories;
+import pay.tessaly.simulation.backup.MendedFiles;
 import pay.tessaly.simulation.backup.OldBooks;
 import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.Shape;
@@ -37,8 +38,10 @@ final class TierSuites {
                 new Suite("eviction-stories", EvictionStories::shape, world -> List.of(new EvictionStories(world)));
         var cache = new Suite("cache-stories", EvictionStories::shape, world -> List.of(new CacheStories(world)));
         var books = new Suite("old-books", EvictionStories::shape, world -> List.of(new OldBooks(world)));
+        var mended = new Suite("mended-files", EvictionStories::shape, world -> List.of(new MendedFiles(world)));
         return Stream.of(
                         Stream.of(
+                                new Suites.Listed(mended, MendedFiles.COUNT),
                                 new Suites.Listed(eviction, EvictionStories.COUNT),
                                 new Suites.Listed(books, 2),
                                 new Suites.Listed(cache, CacheStories.COUNT)),
