@@ -40,8 +40,8 @@ public final class ConsoleRoutes {
                 new Route("GET", "/v1/overview", Access.READ, overviews.present()::serve)
                         .that(Trait.NEEDS_NO_DIRECTORY),
                 Route.searching("/v1/overview/history", overviews::serve).alsoFor(Scope.SUPPORT),
-                new Route("GET", "/v1/stuck-checkouts", Access.READ, lists::stuck).alsoFor(Scope.SUPPORT),
-                new Route("GET", "/v1/stuck-transfers", Access.READ, lists::stuckTransfers),
+                Route.searching("/v1/stuck-checkouts", lists::stuck).alsoFor(Scope.SUPPORT),
+                Route.searching("/v1/stuck-transfers", lists::stuckTransfers),
                 Route.searching("/v1/recent-checkouts", lists::recent).alsoFor(Scope.SUPPORT),
                 Route.searching("/v1/waiting-checkouts", WaitingCheckouts::list).alsoFor(Scope.SUPPORT),
                 new Route("GET", "/v1/checkouts/{id}/refund-preview", Access.READ, RefundPreviews::serve)

@@ -53,6 +53,9 @@ final class ShardList<T extends Encodable> implements Topic<ShardList.Found<T>> 
         }
     }
 
+    /** A shard with a backlog goes through it in slices, and rests between two walks. */
+    private static final long SLOW_SHARD_MS = 3000;
+
     private static final Pattern CURSOR = Pattern.compile("([0-9]{1,18}):([!-~]{1,200})");
 
     private final Reactor reactor;
@@ -140,6 +143,11 @@ final class ShardList<T extends Encodable> implements Topic<ShardList.Found<T>> 
 
     private Found<T> ofShard(int shard, Decoder answer) {
         return new Found<>(Map.of(shard, answer.count()), answer.list(items.reader));
+    }
+
+    @Override
+    public long slowPartMs() {
+        return SLOW_SHARD_MS;
     }
 
     @Override

@@ -301,19 +301,25 @@ final class Reconciler implements Duty {
         int self = context.shard().id();
         long afterSeq = rollback.readsAfter(cursor);
         Consumer<@Nullable FeedBatch> take = batch -> {
-            long nowMs = reactor.loop().nowMs();
-            cursor.dueMs = nowMs + rollback.adjust(FeedSource.pauseMs(batch, afterSeq), cursor);
+            long pauseMs = rollback.adjust(FeedSource.pauseMs(batch, afterSeq), cursor);
             FeedSlice slice = batch == null ? null : batch.sliceOf(self);
-            if (slice != null
-                    && (isKnown(cursor.gateway) || !leader.continuity().isWatched())
-                    && rollback.passes(cursor, slice, () -> context.feeds().get(cursor.gateway))) {
+            if (slice == null
+                    || (!isKnown(cursor.gateway) && leader.continuity().isWatched())) {
+                cursor.dueMs = reactor.loop().nowMs() + pauseMs;
+                return;
+            }
+            rollback.check(cursor, slice, () -> context.feeds().get(cursor.gateway), passes -> {
+                cursor.dueMs = reactor.loop().nowMs() + pauseMs;
+                if (!passes) {
+                    return;
+                }
                 if (afterSeq == cursor.fetchedSeq) {
                     take(cursor, slice, askedMs);
                 } else {
                     rollback.onCheckedAhead(cursor, slice, askedMs);
                 }
                 reportComparison();
-            }
+            });
         };
         // A relay gets its own rows with its subtree's.
         FeedRelay own = relays.get(cursor.gateway);

@@ -13,9 +13,11 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
+import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Evicted;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.host.Slices;
 import pay.tessaly.cluster.raft.Consensus;
 import pay.tessaly.cluster.statemachine.Continuity;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -97,13 +99,29 @@ final class RollbackCheck {
         }
     }
 
-    /** Whether the rows may be taken. Those that prove a loss are left in the feed, so that the next start finds them too. */
-    boolean passes(FeedCursor cursor, FeedSlice slice, Supplier<Settlements> gateway) {
+    /**
+     * Looks every row up, in slices, and then says whether the rows may be taken. Those that prove a loss are left in the feed, so that the
+     * next start finds them too.
+     */
+    void check(FeedCursor cursor, FeedSlice slice, Supplier<Settlements> gateway, Consumer<Boolean> then) {
         List<Settlements.Row> suspects = new ArrayList<>();
-        if (continuity.isWatched() && !expectsLostRows.getAsBoolean()) {
-            new PackedRows(PackedRows.after(cursor.takenSeq, slice.rows()))
-                    .forEach(entry -> Evicted.interrupts(() -> check(entry.unpack(), cursor.gateway, suspects)));
-        }
+        Decoder rows = new Decoder(isOn() ? PackedRows.after(cursor.takenSeq, slice.rows()) : new byte[0]);
+        new Slices(loop, leader::later)
+                .repeat(
+                        () -> rows.remaining() > 0 && isOn(),
+                        () -> {
+                            Settlements.Row row = PackedRows.Entry.read(rows).unpack();
+                            Evicted.interrupts(() -> check(row, cursor.gateway, suspects));
+                        },
+                        () -> then.accept(passes(cursor, slice, gateway, isOn() ? suspects : List.of())));
+    }
+
+    private boolean isOn() {
+        return continuity.isWatched() && !expectsLostRows.getAsBoolean();
+    }
+
+    private boolean passes(
+            FeedCursor cursor, FeedSlice slice, Supplier<Settlements> gateway, List<Settlements.Row> suspects) {
         if (!suspects.isEmpty() && !continuity.isBroken() && !hasLedSinceReading(suspects.getLast())) {
             return false;
         }

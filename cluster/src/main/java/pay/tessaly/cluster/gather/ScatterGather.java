@@ -27,6 +27,8 @@ public final class ScatterGather {
     /** Each level of the tree waits this much longer than the one below it. */
     static final long LEVEL_WAIT_MS = 400;
 
+    private static final long LOOK_AGAIN_MS = 100;
+
     private static final int MAX_AWAITED_BRANCHES = 4096;
 
     /** @param answered the nodes that took part. A node that is down also hides those below it, but only once */
@@ -112,7 +114,10 @@ public final class ScatterGather {
         private final byte[] question;
         private final Consumer<Result<T>> then;
         private final List<String> answered = new ArrayList<>(List.of(self));
-        private final List<Long> branchIds = new ArrayList<>();
+
+        /** The address of each branch's head, by its id, until it has answered. */
+        private final Map<Long, String> branches = new HashMap<>();
+
         private T sum;
         private int missing = 1;
         private boolean over;
@@ -134,7 +139,7 @@ public final class ScatterGather {
                 missing++;
                 part.fetch(piece -> add(piece, List.of()));
             }
-            reactor.loop().schedule(LEVEL_WAIT_MS * levelsFor(below.size()), this::finish);
+            reactor.loop().schedule(LEVEL_WAIT_MS * levelsFor(below.size()), () -> finishWithin(topic.slowPartMs()));
             add(topic.nothing(), List.of());
         }
 
@@ -145,8 +150,9 @@ public final class ScatterGather {
             }
             long id = reactor.loop().random().nextLong(Long.MAX_VALUE);
             missing++;
-            branchIds.add(id);
+            branches.put(id, head.address());
             awaited.put(id, message -> {
+                branches.remove(id);
                 List<String> nodes = message.list(Decoder::text);
                 add(topic.read(message), nodes);
             });
@@ -168,10 +174,22 @@ public final class ScatterGather {
             }
         }
 
+        private void finishWithin(long leftMs) {
+            long nowMs = reactor.loop().nowMs();
+            long silent = branches.values().stream()
+                    .filter(address -> reactor.view().contacts().isSilent(address, nowMs))
+                    .count();
+            if (!over && leftMs > 0 && missing > silent) {
+                reactor.loop().schedule(LOOK_AGAIN_MS, () -> finishWithin(leftMs - LOOK_AGAIN_MS));
+            } else {
+                finish();
+            }
+        }
+
         private void finish() {
             if (!over) {
                 over = true;
-                branchIds.forEach(awaited::remove);
+                branches.keySet().forEach(awaited::remove);
                 then.accept(new Result<>(sum, answered));
             }
         }

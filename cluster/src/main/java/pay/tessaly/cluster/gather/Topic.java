@@ -18,6 +18,11 @@ public interface Topic<T extends Encodable> {
 
     List<Part<T>> parts(Decoder question);
 
+    /** How much longer than usual a part may take. Only nodes that are in touch are waited for so long. */
+    default long slowPartMs() {
+        return 0;
+    }
+
     /** The answer of nobody. */
     T nothing();
 

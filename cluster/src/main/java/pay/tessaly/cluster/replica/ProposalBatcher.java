@@ -17,6 +17,8 @@ import pay.tessaly.cluster.archive.upload.ArchiveGate;
 import pay.tessaly.cluster.host.Bulkhead;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.host.SlicedQueue;
+import pay.tessaly.cluster.host.Slices;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.raft.Consensus;
 import pay.tessaly.cluster.route.Answer;
@@ -99,6 +101,10 @@ final class ProposalBatcher implements Leader {
     private final ArrayDeque<Round> committing = new ArrayDeque<>();
     private final ArrayDeque<Round> confirming = new ArrayDeque<>();
     private final ArrayDeque<Write> undecided = new ArrayDeque<>();
+
+    /** The reads whose round has ended. A later state does for them as well. */
+    private final SlicedQueue<Read> confirmed;
+
     private final Encoder logged = new Encoder();
     private final Encoder proposed = new Encoder();
     private Encoder firstBatch = new Encoder();
@@ -146,6 +152,7 @@ final class ProposalBatcher implements Leader {
         loop = reactor.loop();
         reactorTick = reactor.messageBatcher().tick();
         bulkhead = reactor.bulkhead();
+        confirmed = new SlicedQueue<>(new Slices(loop), read -> guard.execute(() -> serve(read)));
         startedMs = loop.nowMs();
         earlierLeaseEndMs = consensus.earlierLeaseLeftMs() + loop.nowMs();
         pacer = new RoundPacer(loop.nowMs(), reactorTick::isGathering);
@@ -236,7 +243,7 @@ final class ProposalBatcher implements Leader {
     }
 
     void read(Decoder query, Consumer<Answer> reply) {
-        if (reads.size() < MAX_QUEUED_READS) {
+        if (reads.size() + confirmed.size() < MAX_QUEUED_READS) {
             calls++;
             reads.add(new Read(query, gate.forRead(reply)));
             sendSoon();
@@ -399,10 +406,12 @@ final class ProposalBatcher implements Leader {
         }
         List<Read> due = List.copyOf(round.reads);
         round.reads.clear();
-        for (Read read : due) {
-            Runnable query = () -> leaderRole.read(read.query.fork(), read.reply);
-            serve("a query", read.reply, query, query, null);
-        }
+        confirmed.addAll(due);
+    }
+
+    private void serve(Read read) {
+        Runnable query = () -> leaderRole.read(read.query.fork(), read.reply);
+        serve("a query", read.reply, query, query, null);
     }
 
     /**
@@ -493,6 +502,7 @@ final class ProposalBatcher implements Leader {
             }
         }
         confirming.forEach(round -> reads.addAll(round.reads));
+        confirmed.drainTo(reads);
         batches.forEach(batch -> batch.answerAll(elsewhere));
         undecided.forEach(write -> write.reply.accept(elsewhere));
         reads.forEach(read -> read.reply.accept(elsewhere));

@@ -47,7 +47,7 @@ public final class Contacts {
         return isCutOff;
     }
 
-    boolean isSilent(String address, long nowMs) {
+    public boolean isSilent(String address, long nowMs) {
         return nowMs - answeredMs(address) >= SILENCE_MS;
     }
 }

@@ -64,12 +64,16 @@ public final class CallCounts implements Encodable {
     /** A bit for each sign and service. */
     private int signs;
 
+    /** The captures that open authorizations will bring. Only the node itself is told. */
+    private long capturesToCome;
+
     public CallCounts() {
         clear();
     }
 
     public void clear() {
         signs = 0;
+        capturesToCome = 0;
         Arrays.fill(cells, 0);
         Arrays.fill(oldestMs, Long.MAX_VALUE);
     }
@@ -81,6 +85,14 @@ public final class CallCounts implements Encodable {
     /** It counts for the lane's service. */
     public void add(Count count, Priority lane, long amount) {
         cells[(STATES + count.ordinal()) * LANES + lane.service().ordinal()] += amount;
+    }
+
+    public void addCapturesToCome(int calls) {
+        capturesToCome += calls;
+    }
+
+    long capturesToCome() {
+        return capturesToCome;
     }
 
     public void add(Sign sign, Priority lane) {

@@ -3,6 +3,7 @@ package pay.tessaly.engine.admission;
 import java.util.concurrent.atomic.AtomicLong;
 import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.CheckoutSteps;
 import pay.tessaly.money.checkout.Order;
 
 /** The shoppers who wait at 3-D Secure on the shards that one node leads. They have no open call, but may all pass at once. */
@@ -18,7 +19,7 @@ public final class Crowd {
 
     /** Those that a pass brings at once. */
     public static int capturesOf(Order order, boolean oneCapture) {
-        return order.manualCapture() ? 0 : oneCapture ? 1 : order.captureCount();
+        return CheckoutSteps.capturesUnasked(order, oneCapture);
     }
 
     /** The same, with those that its client has asked for since. A leg that was canceled counts too. */

@@ -56,6 +56,7 @@ final class GatewayBacklog {
             open += counts.get(State.ACTIVE, each) + counts.get(State.OVERDUE, each) + counts.get(State.WAITING, each);
             overdue += counts.get(State.OVERDUE, each);
         }
+        open += counts.capturesToCome();
         double servedPerS = 0;
         for (Priority each : Priority.SERVICES) {
             servedPerS += of(each).served.perS();
@@ -91,6 +92,7 @@ final class GatewayBacklog {
         return peakServed.perS();
     }
 
+    /** With the captures that open authorizations will bring, since nothing can refuse those. */
     long open() {
         return open;
     }

@@ -5,6 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.host.Slices;
 import pay.tessaly.engine.admission.CallCounts.Count;
 
 /**
@@ -21,7 +22,7 @@ public final class GatewayBudget {
     /** The part of its deadline that work may spend in the queue. The rest is for the gateway, retries and a failover. */
     private static final double DEADLINE_SHARE = 0.25;
 
-    /** Bounds the node's memory. A gateway gets five sixths of what the others leave of it, so no sick one takes all. */
+    /** Bounds the node's memory, with the calls that are sure to follow. A gateway gets five sixths of what the others leave of it, so no sick one takes all. */
     private static final int MAX_OPEN_CALLS = 300_000;
 
     /** Payouts, which a bank may keep for days, stop at half of that, and all but checkouts at three quarters. */
@@ -123,7 +124,8 @@ public final class GatewayBudget {
 
     private synchronized void drain(Loop timer) {
         advance(timer.nowMs());
-        while (tokens.hasToken()) {
+        // When a limit is lifted, the whole queue has its turn at once.
+        for (int left = Slices.MOST_STEPS; left > 0 && tokens.hasToken(); left--) {
             CallQueue.Entry next = queue.next(lane -> tokensOf(lane).hasToken());
             if (next == null) {
                 break;

@@ -1,19 +1,16 @@
 package pay.tessaly.engine.gateway;
 
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.admission.Priority;
 import pay.tessaly.money.saga.OperationRef;
@@ -37,6 +34,9 @@ public final class Briefings {
     /** After the term: the marks of the copies whose answers a later leader should hear of. */
     private final Map<InFlightCall, Long> underWay = new HashMap<>();
 
+    /** After the term: the notes for the next leader, by their {@link #rank}. */
+    private final Map<Integer, List<Briefing.Note>> toGive = new TreeMap<>();
+
     private AtomicInteger lastAnswers = new AtomicInteger();
     private Consumer<Briefing.Refusal> send = _ -> {};
 
@@ -50,21 +50,28 @@ public final class Briefings {
         held.put(ref, new Briefing.Note(ref, Briefing.Copies.NONE_OF_OURS, null, 0));
     }
 
-    /** @param mayBeHeld whether a call that the dispatcher lacks may yet come to it */
-    public void take(Briefing briefing, boolean mayBeHeld) {
+    /**
+     * @param mayBeHeld whether a call that the dispatcher lacks may yet come to it
+     * @param takeOver inherits a call's saga, if that has yet to be done
+     */
+    public void take(Briefing briefing, boolean mayBeHeld, Consumer<OperationRef> takeOver) {
         if (briefing.lastEntry() + 1 != leader.firstEntry()) {
             return;
         }
-        for (Briefing.Note note : briefing.notes()) {
-            if (!mayBeHeld && dispatcher.find(note.ref()) == null) {
-                continue;
+        dispatcher.slices().forEach(briefing.notes().iterator(), (Briefing.Note note) -> {
+            takeOver.accept(note.ref());
+            if (mayBeHeld || dispatcher.find(note.ref()) != null) {
+                take(note);
             }
-            if (note.copies() == Briefing.Copies.ONLY_MARKED) {
-                marked.put(note.ref(), note.marks());
-                adoptIfAllRefused(note.ref());
-            } else {
-                adopt(note);
-            }
+        });
+    }
+
+    private void take(Briefing.Note note) {
+        if (note.copies() == Briefing.Copies.ONLY_MARKED) {
+            marked.put(note.ref(), note.marks());
+            adoptIfAllRefused(note.ref());
+        } else {
+            adopt(note);
         }
     }
 
@@ -113,25 +120,44 @@ public final class Briefings {
         }
     }
 
-    /** Only once the term as leader has ended. */
-    void give(
-            Collection<InFlightCall> open,
-            Consumer<Briefing> toNextLeader,
-            Consumer<Briefing.Refusal> toAnyLeader,
-            AtomicInteger awaited) {
-        List<Briefing.Note> notes = Stream.concat(
-                        held.values().stream(), open.stream().map(this::noteOn).filter(Objects::nonNull))
-                .sorted(Comparator.comparingInt(Briefings::rank))
+    /**
+     * Begins the next leader's briefing, once the term as leader has ended.
+     *
+     * @param awaited counts the briefing until it is given, and each answer that a later leader should hear of until it has come
+     */
+    void begin(Consumer<Briefing.Refusal> toAnyLeader, AtomicInteger awaited) {
+        send = toAnyLeader;
+        lastAnswers = awaited;
+        awaited.incrementAndGet();
+        held.values().forEach(this::keep);
+    }
+
+    /** For a call that is about to be given up. */
+    void include(InFlightCall inFlightCall) {
+        Briefing.Note note = noteOn(inFlightCall);
+        if (note != null && !keep(note)) {
+            underWay.remove(inFlightCall);
+        } else if (note != null && underWay.containsKey(inFlightCall)) {
+            lastAnswers.incrementAndGet();
+        }
+    }
+
+    private boolean keep(Briefing.Note note) {
+        List<Briefing.Note> notes = toGive.computeIfAbsent(rank(note), _ -> new ArrayList<>());
+        return notes.size() < Briefing.MAX_NOTES && notes.add(note);
+    }
+
+    /** Once every call is included. */
+    void give(Consumer<Briefing> toNextLeader) {
+        List<Briefing.Note> notes = toGive.values().stream()
+                .flatMap(List::stream)
                 .limit(Briefing.MAX_NOTES)
                 .toList();
+        toGive.clear();
         if (!notes.isEmpty()) {
             toNextLeader.accept(new Briefing(leader.lastEntry(), notes));
         }
-        Set<OperationRef> noted = notes.stream().map(Briefing.Note::ref).collect(Collectors.toSet());
-        underWay.keySet().removeIf(inFlightCall -> !noted.contains(inFlightCall.ref()));
-        send = toAnyLeader;
-        lastAnswers = awaited;
-        awaited.addAndGet(underWay.size());
+        lastAnswers.decrementAndGet();
     }
 
     /** If there are too many, those that only save a second are left out first. */
@@ -146,15 +172,20 @@ public final class Briefings {
 
     /** It marks a copy that is under way, if only that one and those that are marked already may have run. */
     private Briefing.@Nullable Note noteOn(InFlightCall inFlightCall) {
-        Briefing.Note note = inFlightCall.note();
+        if (!inFlightCall.isUnshown()) {
+            return null;
+        }
+        CallSafety safety = inFlightCall.safety();
+        Briefing.Note note = plainNoteOn(inFlightCall, safety);
         if (note != null && note.copies() == Briefing.Copies.FIRST_UNDER_WAY && inFlightCall.isSending()) {
             underWay.put(inFlightCall, NO_MARK);
         }
-        if (note != null || !inFlightCall.hasOnlyMetRefusals()) {
+        boolean hasOnlyMetRefusals = safety == null || !safety.hasUnansweredCopy();
+        if (note != null || !inFlightCall.givesMoney() || !hasOnlyMetRefusals) {
             return note;
         }
         OperationRef ref = inFlightCall.ref();
-        if (inFlightCall.mayHaveRun() && !marked.containsKey(ref)) {
+        if (safety != null && safety.mayHaveRun() && !marked.containsKey(ref)) {
             return null;
         }
         List<Long> marks = awaitedOf(ref);
@@ -163,6 +194,21 @@ public final class Briefings {
             underWay.put(inFlightCall, marks.getLast());
         }
         return Briefing.Note.awaiting(ref, marks);
+    }
+
+    private Briefing.@Nullable Note plainNoteOn(InFlightCall call, @Nullable CallSafety safety) {
+        if (call.isOfSale()
+                && dispatcher.level().atLeast(FeatureLevel.V0_5)
+                && (safety == null || call.isOnlyUnderWayElsewhere())) {
+            return new Briefing.Note(
+                    call.ref(), call.isUntouched() ? Briefing.Copies.NONE : Briefing.Copies.FIRST_UNDER_WAY, null, 0);
+        }
+        if (safety == null) {
+            return call.isUntouched() && call.givesMoney()
+                    ? new Briefing.Note(call.ref(), Briefing.Copies.NONE, null, 0)
+                    : null;
+        }
+        return safety.note(call.ref(), call.isSending(), dispatcher.loop().nowMs());
     }
 
     /** Takes an answer to a call that is over. */

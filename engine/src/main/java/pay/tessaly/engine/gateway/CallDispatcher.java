@@ -3,6 +3,7 @@ package pay.tessaly.engine.gateway;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.host.Slices;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.admission.LostCommits;
 import pay.tessaly.engine.admission.Priority;
@@ -45,12 +47,16 @@ public final class CallDispatcher {
     /** A refund or payout first leaves a {@link Briefing} this long to arrive, since a copy would start its proof again. */
     private static final long BRIEFING_MS = 500;
 
+    /** Of a large backlog, one call starts in this time. Else it would all queue in the node's connections, and time out there. */
+    private static final long INHERITED_EVERY_US = 50;
+
     private final Gateways gateways;
     private final Loop loop;
     private final Leader leader;
     private final Consumer<Command> toNextLeader;
     private final CallTable open = new CallTable(this);
     private final Encoder scratch = new Encoder();
+    private final Slices slices;
     private final Pauses pauses;
     private final LeaseWaiters leaseWaiters;
     private final CallGate gate;
@@ -77,6 +83,7 @@ public final class CallDispatcher {
     private @Nullable InFlightCall newest;
     private @Nullable GatewayCall newestUnpacked;
     private long latestDateMs;
+    private long nextInheritedUs = Long.MIN_VALUE;
     private boolean ended;
 
     public CallDispatcher(
@@ -90,7 +97,8 @@ public final class CallDispatcher {
             Function<String, @Nullable Saga> sagas,
             Consumer<Command> toNextLeader) {
         pauses = new Pauses(loop);
-        leaseWaiters = new LeaseWaiters(leader, this::isInDoubt, call -> call.scheduler.enqueue(call));
+        slices = new Slices(loop, leader::later);
+        leaseWaiters = new LeaseWaiters(leader, slices, this::isInDoubt, call -> call.scheduler.enqueue(call));
         gate = new CallGate(leader.gate());
         switchWitness = new SwitchWitness(
                 leader,
@@ -201,7 +209,13 @@ public final class CallDispatcher {
         long fencedMs = leader.earlierLeaseLeftMs();
         long leastMs = Math.max(fencedMs, Priority.of(call.ref().kind()).isTransfer() ? BRIEFING_MS : 1);
         long spreadMs = fencedMs > 0 ? EARLY_TAKE_OVER_SPREAD_MS : TAKE_OVER_SPREAD_MS;
-        gate.start(inFlightCall, call.ref(), leastMs + loop.random().nextLong(spreadMs));
+        long nowUs = loop.nowUs();
+        nextInheritedUs = Math.max(nextInheritedUs, nowUs) + INHERITED_EVERY_US;
+        long pacedMs = (nextInheritedUs - nowUs) / 1000;
+        gate.start(
+                inFlightCall,
+                call.ref(),
+                leastMs + Math.max(pacedMs, loop.random().nextLong(spreadMs)));
     }
 
     /** The latest date on any call that it has taken on. */
@@ -318,30 +332,34 @@ public final class CallDispatcher {
     }
 
     /** Those whose outcome isn't known yet. It may leave out one whose first copy is under way and in time, unless its gateway is ailing. */
-    List<InFlightCall> openAuthorizations(Predicate<GatewayScheduler> isAiling) {
-        open.wakeAuthorizationsAt(isAiling);
-        return open.awake()
-                .filter(each -> each.kind == OperationRef.Kind.AUTHORIZATION && each.proposed == null && !each.isOver())
-                .toList();
+    void forEachOpenAuthorization(Predicate<GatewayScheduler> isAiling, Consumer<InFlightCall> action, Runnable then) {
+        slices.forEach(
+                open.keys()
+                        .intStream()
+                        .filter(key -> PackedCall.kindOf(key) == OperationRef.Kind.AUTHORIZATION)
+                        .iterator(),
+                (Integer key) -> open.withKey(key, isAiling).stream()
+                        .filter(each -> each.proposed == null && !each.isOver())
+                        .forEach(action),
+                then);
     }
 
-    public void forEachCall(Consumer<GatewayCall> action) {
-        open.forEach(action);
-    }
-
-    /** It unpacks no other call, since a brownout leaves tens of thousands open. */
-    public void forEachCallNeedingOperator(Consumer<GatewayCall> action) {
-        open.awake()
-                .filter(each -> each.whyInDoubt() == CallProgress.Doubt.UNPROVABLE)
-                .forEach(each -> action.accept(each.call()));
+    public boolean needsOperator(Saga saga) {
+        boolean[] needs = {false};
+        saga.forEachOpenCall(call ->
+                needs[0] |= open.isAwakeAnd(call.ref(), each -> each.progress().needsOperator()));
+        return needs[0];
     }
 
     /** Only the leader knows the gateway's id of an operation that is pending. */
-    public List<OperationRef> pendingAs(String operation) {
-        return open.awake()
-                .filter(each -> each.isPendingAs(operation))
-                .map(each -> each.call().ref())
-                .toList();
+    public void findPendingAs(String operation, Consumer<List<OperationRef>> then) {
+        Set<OperationRef> found = new LinkedHashSet<>();
+        slices.forEach(
+                open.keys().iterator(),
+                (Integer key) -> open.awakeWithKey(key)
+                        .filter(each -> each.isPendingAs(operation))
+                        .forEach(each -> found.add(each.ref())),
+                () -> then.accept(List.copyOf(found)));
     }
 
     /** One for each of the saga's open calls. */
@@ -452,14 +470,31 @@ public final class CallDispatcher {
      */
     public void end(Consumer<Briefing> toSuccessor, Consumer<Briefing.Refusal> refusals, AtomicInteger lastAnswers) {
         ended = true;
-        open.wakeAll();
-        List<InFlightCall> left = open.awake().toList();
-        briefings.give(left, toSuccessor, refusals, lastAnswers);
-        left.forEach(inFlightCall -> {
-            gatherer.release(inFlightCall);
-            inFlightCall.end(false);
-        });
-        open.clear();
+        briefings.begin(refusals, lastAnswers);
+        new Slices(loop)
+                .forEach(
+                        open.keys().iterator(),
+                        (Integer key) -> open.withKey(key, _ -> true).forEach(this::leave),
+                        () -> {
+                            open.clear();
+                            briefings.give(toSuccessor);
+                        });
+    }
+
+    boolean hasEnded() {
+        return ended;
+    }
+
+    /** Gives a call up after the term as leader. A second time does nothing. */
+    void leave(InFlightCall inFlightCall) {
+        briefings.include(inFlightCall);
+        gatherer.release(inFlightCall);
+        inFlightCall.end(false);
+    }
+
+    /** For work that ends with the term as leader. */
+    public Slices slices() {
+        return slices;
     }
 
     /** The shard's. */

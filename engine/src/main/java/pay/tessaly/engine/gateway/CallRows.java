@@ -5,6 +5,7 @@ import it.unimi.dsi.fastutil.ints.Int2LongMaps;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import pay.tessaly.base.BigEndian;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
@@ -129,15 +130,16 @@ final class CallRows {
         return intAt(row) == 0 ? NONE : row;
     }
 
-    /** The keys of the blocks whose time is long enough ago. It reads no block. */
+    /** The keys of the blocks whose time is long enough ago, oldest first. It reads no block. */
     IntList keysOlderThan(Ages ages, long nowMs) {
-        IntList old = new IntArrayList();
+        LongArrayList old = new LongArrayList();
         for (Int2LongMap.Entry each : Int2LongMaps.fastIterable(blocks)) {
-            if ((int) nowMs - (int) each.getLongValue() >= ages.leastMs(each.getIntKey())) {
-                old.add(each.getIntKey());
+            int ageMs = (int) nowMs - (int) each.getLongValue();
+            if (ageMs >= ages.leastMs(each.getIntKey())) {
+                old.add((long) -ageMs << Integer.SIZE | Integer.toUnsignedLong(each.getIntKey()));
             }
         }
-        return old;
+        return IntArrayList.toList(old.longStream().sorted().mapToInt(each -> (int) each));
     }
 
     void setTime(int key, long timeMs) {

@@ -3,15 +3,15 @@ package pay.tessaly.engine.gateway;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Invariant;
-import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 
 /**
@@ -117,32 +117,36 @@ final class CallTable {
         return other.isGathered && other.ownerText().equals(call.ownerText());
     }
 
-    void wakeAuthorizationsAt(Predicate<GatewayScheduler> gateways) {
-        for (int place = 0; place < resting.size(); place++) {
-            if (gateways.test(dispatcher.gateways().at(place))) {
-                resting.get(place).wakeAll(kind -> kind == OperationRef.Kind.AUTHORIZATION);
-            }
-        }
+    /** A copy, in which a key may come twice. */
+    IntList keys() {
+        IntList keys = new IntArrayList(awake.keySet());
+        resting.forEach(calls -> keys.addAll(calls.keys()));
+        return keys;
     }
 
-    void wakeAll() {
-        resting.forEach(calls -> calls.wakeAll(_ -> true));
+    /** The calls with this key that are awake, or that rest at one of these gateways. */
+    List<InFlightCall> withKey(int key, Predicate<GatewayScheduler> wakesAt) {
+        for (int place = 0; place < resting.size(); place++) {
+            if (wakesAt.test(dispatcher.gateways().at(place))) {
+                resting.get(place).wakeAll(key);
+            }
+        }
+        return awakeWithKey(key).map(CallTable::keptAwake).toList();
+    }
+
+    /** The caller must not keep them. */
+    Stream<InFlightCall> awakeWithKey(int key) {
+        return Stream.iterate(awake.get(key), Objects::nonNull, call -> call.nextOfKey);
+    }
+
+    /** It wakes none, since nothing has happened to a call that rests. */
+    boolean isAwakeAnd(OperationRef ref, Predicate<InFlightCall> test) {
+        InFlightCall call = findAwake(PackedCall.keyOf(ref), ref);
+        return call != null && test.test(call);
     }
 
     /** Once all are awake. Their first copies are still listened to. */
     void clear() {
         awake.clear();
-    }
-
-    Stream<InFlightCall> awake() {
-        return awake.values().stream()
-                .flatMap(first -> Stream.iterate(first, Objects::nonNull, call -> call.nextOfKey))
-                .map(CallTable::keptAwake);
-    }
-
-    /** It wakes none. */
-    void forEach(Consumer<GatewayCall> action) {
-        awake().forEach(call -> action.accept(call.call()));
-        resting.forEach(calls -> calls.forEach(action));
     }
 }

@@ -37,6 +37,7 @@ public final class Failovers {
     private final BitSet usable = new BitSet();
 
     private long nextPassMs = Long.MIN_VALUE;
+    private int leftInPass;
 
     public Failovers(Orchestrator orchestrator, CallDispatcher dispatcher) {
         this.orchestrator = orchestrator;
@@ -56,15 +57,20 @@ public final class Failovers {
         }
         Set<InFlightCall> before = decided;
         decided = new HashSet<>();
-        int left = MOST_PER_PASS;
-        for (InFlightCall call :
-                dispatcher.openAuthorizations(at -> !at.health().isHealthy(nowMs))) {
-            if (before.contains(call)) {
-                decided.add(call);
-            } else if (left > 0 && !usable.isEmpty() && isInDoubt(call, nowMs) && decide(call, nowMs)) {
-                left--;
-                decided.add(call);
-            }
+        leftInPass = MOST_PER_PASS;
+        nextPassMs = Long.MAX_VALUE;
+        dispatcher.forEachOpenAuthorization(
+                at -> !at.health().isHealthy(nowMs),
+                call -> consider(call, before, nowMs),
+                () -> nextPassMs = dispatcher.loop().nowMs() + PASS_EVERY_MS);
+    }
+
+    private void consider(InFlightCall call, Set<InFlightCall> before, long nowMs) {
+        if (before.contains(call) || decided.contains(call)) {
+            decided.add(call);
+        } else if (leftInPass > 0 && !usable.isEmpty() && isInDoubt(call, nowMs) && decide(call, nowMs)) {
+            leftInPass--;
+            decided.add(call);
         }
     }
 

@@ -1,9 +1,7 @@
 package pay.tessaly.engine.gateway;
 
 import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -58,8 +56,11 @@ public final class GatewayScheduler {
     private final CallTimeouts timeouts;
     private final FirstCopies firstCopies;
     private final Meters meters;
-    private final Set<InFlightCall> unknown = new HashSet<>();
-    private final Set<InFlightCall> polled = new HashSet<>();
+    private final OpenSince unknown = new OpenSince();
+
+    /** By kind, the calls that have stayed pending. */
+    private final List<OpenSince> polled =
+            OperationRef.Kind.ALL.stream().map(_ -> new OpenSince()).toList();
 
     private final CallCounts counts = new CallCounts();
     private final CallPlaces places;
@@ -167,22 +168,10 @@ public final class GatewayScheduler {
         long wallMs = loop.wallMs();
         readings.add(Metric.OPEN_GATEWAY_CALLS, open, name);
         readings.add(Metric.FAILING_UNDOINGS, failingUndoings, name);
-        List<InFlightCall> inDoubt =
-                unknown.stream().filter(each -> !each.isPending()).toList();
-        readings.add(Metric.UNKNOWN_OUTCOMES, inDoubt.size(), name);
-        readings.add(
-                Metric.UNKNOWN_OUTCOME_AGE,
-                inDoubt.stream()
-                        .mapToLong(each -> wallMs - each.call().sinceMs())
-                        .reduce(0, Math::max),
-                name);
-        long[] oldestMs = new long[OperationRef.Kind.ALL.size()];
-        for (InFlightCall each : polled) {
-            int kind = each.kind.ordinal();
-            oldestMs[kind] = Math.max(oldestMs[kind], wallMs - each.call().sinceMs());
-        }
-        OperationRef.Kind.ALL.forEach(
-                kind -> readings.add(Metric.PENDING_OPERATION_AGE, oldestMs[kind.ordinal()], Json.name(kind), name));
+        readings.add(Metric.UNKNOWN_OUTCOMES, unknown.size(), name);
+        readings.add(Metric.UNKNOWN_OUTCOME_AGE, unknown.oldestAgeMs(wallMs), name);
+        OperationRef.Kind.ALL.forEach(kind -> readings.add(
+                Metric.PENDING_OPERATION_AGE, polled.get(kind.ordinal()).oldestAgeMs(wallMs), Json.name(kind), name));
         readings.add(Metric.AUTHORIZATIONS, authorized, "succeeded", name);
         readings.add(Metric.AUTHORIZATIONS, declined, "declined", name);
     }
@@ -367,8 +356,9 @@ public final class GatewayScheduler {
         });
     }
 
-    void opened(InFlightCall inFlightCall) {
+    void opened(InFlightCall inFlightCall, int capturesToCome) {
         open++;
+        counts.addCapturesToCome(capturesToCome);
         failingUndoings += isFailingUndoing(inFlightCall) ? 1 : 0;
         reportSoon();
         places.opened(inFlightCall, inFlightCall.isOnlyPolled() || isRepeatedUndoing(inFlightCall));
@@ -390,24 +380,32 @@ public final class GatewayScheduler {
     }
 
     void becameUnknown(InFlightCall inFlightCall) {
-        unknown.add(inFlightCall);
-        meters.log().unknown(inFlightCall.call().ref());
+        recountUnknown(inFlightCall);
+        meters.log().unknown(inFlightCall.ref());
+    }
+
+    /** One that has been unknown counts as such while it isn't pending. */
+    void recountUnknown(InFlightCall inFlightCall) {
+        unknown.set(inFlightCall, !inFlightCall.isOver() && !inFlightCall.isPending());
     }
 
     void stayedPending(InFlightCall inFlightCall) {
-        polled.add(inFlightCall);
+        polled.get(inFlightCall.kind.ordinal()).set(inFlightCall, true);
     }
 
     void closed(InFlightCall inFlightCall, boolean settled, boolean wasUnknown) {
         open--;
+        if (inFlightCall.kind == OperationRef.Kind.AUTHORIZATION) {
+            counts.addCapturesToCome(-inFlightCall.call().capturesToCome());
+        }
         failingUndoings -= isFailingUndoing(inFlightCall) ? 1 : 0;
         reportSoon();
         places.closed(inFlightCall, settled);
         if (wasUnknown) {
-            unknown.remove(inFlightCall);
+            recountUnknown(inFlightCall);
         }
         if (inFlightCall.isPending()) {
-            polled.remove(inFlightCall);
+            polled.get(inFlightCall.kind.ordinal()).set(inFlightCall, false);
         }
     }
 

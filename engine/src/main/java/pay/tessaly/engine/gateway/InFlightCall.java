@@ -90,7 +90,7 @@ final class InFlightCall extends PackedCall {
             doubt = CallInDoubt.inherited(this, dispatcher, call, ageMs);
             pendingAnswers = dispatcher.longProofs().isWithBank(call) ? PollSchedule.WITH_BANK : 0;
         }
-        scheduler.opened(this);
+        scheduler.opened(this, call.capturesToCome());
     }
 
     private InFlightCall(
@@ -189,6 +189,7 @@ final class InFlightCall extends PackedCall {
     }
 
     void startAfter(long delayMs) {
+        leaveIfTermEnded();
         if (over) {
             return;
         }
@@ -227,6 +228,7 @@ final class InFlightCall extends PackedCall {
 
     /** Makes the next request, if this replica is sure that it still leads. Returns whether it did. */
     boolean proceed() {
+        leaveIfTermEnded();
         if (over) {
             return false;
         }
@@ -278,6 +280,7 @@ final class InFlightCall extends PackedCall {
     }
 
     void onCanary(GatewayResult gatewayResult) {
+        leaveIfTermEnded();
         scheduler.observe(this, gatewayResult, askedMs, requests == 1);
         if (gatewayResult.isOperation() || gatewayResult == GatewayResult.Nothing.NOT_FOUND) {
             startAfter(0);
@@ -292,6 +295,7 @@ final class InFlightCall extends PackedCall {
 
     /** Takes the end of the first copy's request. */
     void onFirstCopyEnded(GatewayResult gatewayResult, boolean isInTime) {
+        leaveIfTermEnded();
         if (gatewayResult == GatewayResult.Nothing.NO_ANSWER) {
             scheduler.timeouts().lost(kind);
         }
@@ -323,6 +327,7 @@ final class InFlightCall extends PackedCall {
 
     /** Takes the answer to the latest request. */
     void onAnswer(GatewayResult gatewayResult) {
+        leaveIfTermEnded();
         scheduler.observe(this, gatewayResult, askedMs, requests == 1);
         lastResult = over ? lastResult : gatewayResult.result();
         shown |= gatewayResult.isOperation();
@@ -412,7 +417,7 @@ final class InFlightCall extends PackedCall {
             case Next.Report(Outcome.Result proved) -> dispatcher.report(this, new Outcome(ref(), proved, ""));
             case Next.AskAfter(long delayMs) -> startAfter(delayMs);
             case Next.Simply.SEND_COPY -> {
-                pendingAnswers = pending == null ? 0 : pendingAnswers;
+                setPendingAnswers(pending == null ? 0 : pendingAnswers);
                 activity = Activity.QUEUED;
                 scheduler.enqueueAfterLookUp(this);
             }
@@ -424,28 +429,15 @@ final class InFlightCall extends PackedCall {
         }
     }
 
-    Briefing.@Nullable Note note() {
-        if (over || shown) {
-            return null;
-        }
-        if (isOfSale() && dispatcher.level().atLeast(FeatureLevel.V0_5)) {
-            if (doubt == null || isOnlyUnderWayElsewhere()) {
-                return new Briefing.Note(
-                        ref(), isUntouched() ? Briefing.Copies.NONE : Briefing.Copies.FIRST_UNDER_WAY, null, 0);
-            }
-        }
-        if (doubt == null) {
-            return requests == 0 && givesMoney() ? new Briefing.Note(ref(), Briefing.Copies.NONE, null, 0) : null;
-        }
-        return doubt.safety().note(ref(), isSending(), dispatcher.loop().nowMs());
+    /** Whether it is open, and the gateway has yet to show its operation. */
+    boolean isUnshown() {
+        return !over && !shown;
     }
 
-    /** Whether it gives money, and every answer to this leader's copies was a rejection, or said that the gateway is too busy. */
-    boolean hasOnlyMetRefusals() {
-        return givesMoney()
-                && !over
-                && !shown
-                && (doubt == null || !doubt.safety().hasUnansweredCopy());
+    /** Null until something has gone wrong, unless another may have used the key. */
+    @Nullable
+    CallSafety safety() {
+        return doubt == null ? null : doubt.safety();
     }
 
     /** Whether this authorization's key has been proved dead by a wait that took half of the checkout's minute. */
@@ -454,11 +446,6 @@ final class InFlightCall extends PackedCall {
                 && proposed.result() == Outcome.Result.KEY_DEAD
                 && !scheduler.gateway().profile().has(GatewayProfile.Feature.CLOSES_KEYS)
                 && ageMs(call()) >= CallTimeouts.LONGEST_MS;
-    }
-
-    /** See {@link CallSafety#mayHaveRun}. */
-    boolean mayHaveRun() {
-        return doubt != null && doubt.safety().mayHaveRun();
     }
 
     boolean isSending() {
@@ -499,7 +486,7 @@ final class InFlightCall extends PackedCall {
     }
 
     /** Whether its one copy is an earlier leader's, which will pass the answer on. */
-    private boolean isOnlyUnderWayElsewhere() {
+    boolean isOnlyUnderWayElsewhere() {
         return doubt != null && doubt.isUnderWayElsewhere() && requests == 0;
     }
 
@@ -539,7 +526,8 @@ final class InFlightCall extends PackedCall {
             startAfter(0);
             return;
         }
-        if (pendingAnswers++ > 0) {
+        setPendingAnswers(pendingAnswers + 1);
+        if (pendingAnswers > 1) {
             scheduler.stayedPending(this);
         }
         if (pendingAnswers >= PollSchedule.WITH_BANK) {
@@ -553,6 +541,7 @@ final class InFlightCall extends PackedCall {
     }
 
     void retry(long atLeastMs) {
+        leaveIfTermEnded();
         if (!over) {
             if (doubt != null && doubt.safety().awaitsOperator() && pending == null) {
                 dispatcher.longProofs().saveWaitForOperator(ref());
@@ -565,6 +554,20 @@ final class InFlightCall extends PackedCall {
             }
             long nowMs = dispatcher.loop().nowMs();
             startAfter(atLeastMs + (doubt == null ? pauseMs : doubt.safety().shortenForProof(pauseMs, nowMs)));
+        }
+    }
+
+    private void setPendingAnswers(int count) {
+        pendingAnswers = count;
+        if (unknown) {
+            scheduler.recountUnknown(this);
+        }
+    }
+
+    /** A leader gives its calls up in slices, so one to which something happens meanwhile goes ahead of its turn. */
+    private void leaveIfTermEnded() {
+        if (!over && dispatcher.hasEnded()) {
+            dispatcher.leave(this);
         }
     }
 

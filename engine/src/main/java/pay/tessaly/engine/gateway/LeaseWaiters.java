@@ -3,6 +3,7 @@ package pay.tessaly.engine.gateway;
 import java.util.ArrayDeque;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import pay.tessaly.cluster.host.Slices;
 import pay.tessaly.cluster.statemachine.Leader;
 
 /**
@@ -16,14 +17,18 @@ final class LeaseWaiters {
     private static final int MAX_IN_DOUBT_A_LOOK = 16;
 
     private final Leader leader;
+    private final Slices slices;
     private final Predicate<InFlightCall> isInDoubt;
     private final Consumer<InFlightCall> release;
     private final ArrayDeque<InFlightCall> waiting = new ArrayDeque<>();
     private boolean looking;
+    private int leftToLookAt;
+    private int foundInDoubt;
 
-    LeaseWaiters(Leader leader, Predicate<InFlightCall> isInDoubt, Consumer<InFlightCall> release) {
+    LeaseWaiters(Leader leader, Slices slices, Predicate<InFlightCall> isInDoubt, Consumer<InFlightCall> release) {
         this.isInDoubt = isInDoubt;
         this.leader = leader;
+        this.slices = slices;
         this.release = release;
     }
 
@@ -36,16 +41,26 @@ final class LeaseWaiters {
     }
 
     private void look() {
-        int inDoubt = 0;
-        for (int left = waiting.size(); left > 0 && inDoubt < MAX_IN_DOUBT_A_LOOK && leader.holdsLease(); left--) {
-            InFlightCall call = waiting.remove();
-            if (isInDoubt.test(call)) {
-                inDoubt++;
-                waiting.add(call);
-            } else {
-                release.accept(call);
-            }
+        leftToLookAt = waiting.size();
+        foundInDoubt = 0;
+        slices.repeat(
+                () -> leftToLookAt > 0 && foundInDoubt < MAX_IN_DOUBT_A_LOOK && leader.holdsLease(),
+                this::lookAtNext,
+                this::lookAgainLater);
+    }
+
+    private void lookAtNext() {
+        leftToLookAt--;
+        InFlightCall call = waiting.remove();
+        if (isInDoubt.test(call)) {
+            foundInDoubt++;
+            waiting.add(call);
+        } else {
+            release.accept(call);
         }
+    }
+
+    private void lookAgainLater() {
         looking = !waiting.isEmpty();
         if (looking) {
             leader.later(LOOK_EVERY_MS, this::look);

@@ -5,7 +5,6 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Text;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
-import pay.tessaly.money.saga.Saga;
 
 /** A gateway call as one array. In an outage a node has tens of thousands awake, and a collection pauses for each of their objects. */
 class PackedCall {
@@ -37,11 +36,7 @@ class PackedCall {
     }
 
     static int keyOf(OperationRef ref) {
-        String saga = switch (ref.kind()) {
-            case AUTHORIZATION, CAPTURE, VOID, REVERSAL -> ref.owner();
-            case REFUND, PAYOUT -> Saga.key(ref.owner(), ref.part());
-        };
-        return saga.hashCode() << KIND_BITS | ref.kind().ordinal();
+        return ref.sagaKey().hashCode() << KIND_BITS | ref.kind().ordinal();
     }
 
     static OperationRef.Kind kindOf(int key) {

@@ -4,6 +4,8 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.objects.ObjectOpenHashSet;
 import java.util.Set;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.host.SlicedQueue;
+import pay.tessaly.cluster.host.Slices;
 
 /**
  * Wakes a leader's paused calls, with one timer for all that are due together. Most pauses of a pending call are cut short
@@ -13,10 +15,12 @@ final class Pauses {
     private static final long STEP_MS = 20;
 
     private final Loop loop;
+    private final SlicedQueue<InFlightCall> ended;
     private final Long2ObjectOpenHashMap<Set<InFlightCall>> byEndMs = new Long2ObjectOpenHashMap<>();
 
     Pauses(Loop loop) {
         this.loop = loop;
+        ended = new SlicedQueue<>(new Slices(loop), InFlightCall::hurry);
     }
 
     /** Returns when the pause will end. */
@@ -27,7 +31,7 @@ final class Pauses {
         if (due == null) {
             due = new ObjectOpenHashSet<>();
             byEndMs.put(endMs, due);
-            loop.schedule(endMs - nowMs, () -> byEndMs.remove(endMs).forEach(InFlightCall::hurry));
+            loop.schedule(endMs - nowMs, () -> ended.addAll(byEndMs.remove(endMs)));
         }
         due.add(inFlightCall);
         return endMs;

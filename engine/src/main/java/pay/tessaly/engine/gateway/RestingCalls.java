@@ -3,15 +3,14 @@ package pay.tessaly.engine.gateway;
 import static java.util.Objects.requireNonNull;
 
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.function.IntPredicate;
-import java.util.function.Predicate;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Text;
+import pay.tessaly.cluster.host.Slices;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 
@@ -174,12 +173,12 @@ final class RestingCalls implements Gateway.Listener {
         wake(key, row -> isNamedBy(row, ref));
     }
 
-    void wakeAll(Predicate<OperationRef.Kind> kinds) {
-        rows.keys().forEach(key -> {
-            if (kinds.test(PackedCall.kindOf(key))) {
-                wake(key, _ -> true);
-            }
-        });
+    void wakeAll(int key) {
+        wake(key, _ -> true);
+    }
+
+    IntList keys() {
+        return rows.keys();
     }
 
     private void wake(int key, IntPredicate isWanted) {
@@ -200,17 +199,6 @@ final class RestingCalls implements Gateway.Listener {
         return rows.next(row);
     }
 
-    /** It wakes none, and the action must change none. */
-    void forEach(Consumer<GatewayCall> action) {
-        rows.keys().forEach(key -> {
-            for (int row = rows.first(key); row != CallRows.NONE; row = rows.next(row)) {
-                if (rows.mark(row) != AWAKE) {
-                    action.accept(PackedCall.read(PackedCall.kindOf(key), packedIn(row)));
-                }
-            }
-        });
-    }
-
     private void sweepSoon() {
         if (!isSweepDue && !rows.isEmpty()) {
             isSweepDue = true;
@@ -219,21 +207,23 @@ final class RestingCalls implements Gateway.Listener {
     }
 
     private void sweep() {
-        isSweepDue = false;
-        sweepSoon();
         long nowMs = dispatcher.loop().nowMs();
         long[] timeoutsMs = OperationRef.Kind.ALL.stream()
                 .mapToLong(scheduler.timeouts()::timeoutMs)
                 .toArray();
         CallRows.Ages timeouts = key -> timeoutsMs[PackedCall.kindOf(key).ordinal()];
-        List<InFlightCall> overdue = new ArrayList<>();
-        rows.keysOlderThan(timeouts, nowMs).forEach(key -> takeOverdue(key, nowMs, timeouts.leastMs(key), overdue));
-        overdue.sort(Comparator.comparingLong(InFlightCall::firstAskedMs));
-        overdue.forEach(_ -> scheduler.firstCopies().timedOut());
-        overdue.forEach(InFlightCall::timeOut);
+        new Slices(dispatcher.loop())
+                .forEach(
+                        rows.keysOlderThan(timeouts, nowMs).iterator(),
+                        (Integer key) -> timeOutOverdue(key, nowMs, timeouts.leastMs(key)),
+                        () -> {
+                            isSweepDue = false;
+                            sweepSoon();
+                        });
     }
 
-    private void takeOverdue(int key, long nowMs, long timeoutMs, List<InFlightCall> overdue) {
+    private void timeOutOverdue(int key, long nowMs, long timeoutMs) {
+        List<InFlightCall> overdue = new ArrayList<>();
         wake(key, row -> rows.mark(row) != GATHERED && nowMs - askedMsIn(row) >= timeoutMs);
         long oldestMs = nowMs;
         int row = rows.first(key);
@@ -247,6 +237,8 @@ final class RestingCalls implements Gateway.Listener {
             }
         }
         rows.setTime(key, oldestMs);
+        overdue.forEach(_ -> scheduler.firstCopies().timedOut());
+        overdue.forEach(InFlightCall::timeOut);
     }
 
     private long askedMsIn(int row) {

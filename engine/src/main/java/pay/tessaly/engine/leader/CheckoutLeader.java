@@ -10,6 +10,7 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.View;
@@ -44,6 +45,7 @@ import pay.tessaly.money.checkout.PaymentMethod;
 import pay.tessaly.money.checkout.RestorationCommand;
 import pay.tessaly.money.checkout.SpareOperation;
 import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
@@ -78,7 +80,7 @@ public final class CheckoutLeader extends SagaLeader {
         super(context, leader, orchestrator);
         this.orchestrator = orchestrator;
         screen = new CheckoutScreen(context, orchestrator, calls);
-        inspector = new Inspector(orchestrator, dispatcher, calls, context.history());
+        inspector = new Inspector(orchestrator, dispatcher, context.history());
         earlyCaptures = EarlyCaptures.attach(orchestrator, dispatcher);
         spareHolds = new SpareHolds(orchestrator, laterSearches, dispatcher);
 
@@ -153,6 +155,7 @@ public final class CheckoutLeader extends SagaLeader {
         if (elsewhere != null) {
             return new Decision.AnswerNow(elsewhere);
         }
+        takeOverIfAny(Subjects.of(command));
         if (command instanceof CheckoutCommand.Submit submit) {
             context.history().prefetch(submit.id());
         } else {
@@ -174,6 +177,12 @@ public final class CheckoutLeader extends SagaLeader {
         return command instanceof CheckoutCommand.Submit submit
                 ? admitCheckout(submit)
                 : Decision.commitUnless(admitOther(command));
+    }
+
+    private void takeOverIfAny(@Nullable String id) {
+        if (id != null) {
+            takeOver.now(id);
+        }
     }
 
     /** If it ends before the command is applied, its record is still too new to be evicted. */
@@ -359,9 +368,15 @@ public final class CheckoutLeader extends SagaLeader {
     }
 
     @Override
+    void writePending(OperationRef ref, Encoder out) {
+        out.text(ref.owner());
+    }
+
+    @Override
     Reply answer(Query query) {
         if (query instanceof Query.Inspect inspect) {
-            return inspector.answer(inspect.query(), context.reactor().loop().wallMs());
+            takeOverIfAny(Subjects.of(query));
+            return inspector.answer(inspect.query());
         }
         if (query instanceof Query.OwedSales(String id) && orchestrator.find(id) instanceof Checkout checkout) {
             List<OwedSale> owed = OwedSale.mayExistFor(checkout)
@@ -400,7 +415,7 @@ public final class CheckoutLeader extends SagaLeader {
         switch (earlyCaptures.opened((Checkout) checkout)) {
             case UNDER_WAY -> {}
             case UNUSED -> checkout.forEachOpenCall(this::opened);
-            case MAY_BE_USED -> checkout.forEachOpenCall(calls::resume);
+            case MAY_BE_USED -> checkout.forEachOpenCall(this::resumed);
         }
     }
 

@@ -1,33 +1,23 @@
 package pay.tessaly.engine.leader;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.toCollection;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.PriorityQueue;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.engine.gateway.CallDispatcher;
-import pay.tessaly.engine.gateway.Calls;
 import pay.tessaly.engine.query.Inspection;
 import pay.tessaly.engine.query.InspectionQuery;
-import pay.tessaly.engine.query.OpenTransfer;
-import pay.tessaly.engine.query.WaitRank;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.RefundPreview;
 import pay.tessaly.money.reconcile.LateFact;
-import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationName;
-import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
 
@@ -39,14 +29,12 @@ public final class Inspector {
 
     private final Orchestrator orchestrator;
     private final CallDispatcher dispatcher;
-    private final Calls calls;
     private final ShardHistory history;
 
     /** Only their ids, since refunds and chargebacks go on changing them. */
     private final ArrayDeque<String> finished = new ArrayDeque<>();
 
-    Inspector(Orchestrator orchestrator, CallDispatcher dispatcher, Calls calls, ShardHistory history) {
-        this.calls = calls;
+    Inspector(Orchestrator orchestrator, CallDispatcher dispatcher, ShardHistory history) {
         this.history = history;
         this.orchestrator = orchestrator;
         this.dispatcher = dispatcher;
@@ -59,15 +47,11 @@ public final class Inspector {
         }
     }
 
-    Reply answer(InspectionQuery query, long wallMs) {
+    Reply answer(InspectionQuery query) {
         return switch (query) {
             case InspectionQuery.One(String id, boolean redrive) -> one(id, redrive);
-            case InspectionQuery.Stuck(InspectionQuery.Wanted wanted) -> stuck(wanted, wallMs - wanted.forMs());
-            case InspectionQuery.StuckTransfers asked ->
-                OpenTransfer.answer(
-                        asked,
-                        orchestrator.openRefunds().stream().map(each -> OpenTransfer.of(each, dispatcher)),
-                        wallMs);
+            case InspectionQuery.Stuck _, InspectionQuery.StuckTransfers _, InspectionQuery.PendingAs _ ->
+                throw new IllegalArgumentException("that query is answered in slices");
             case InspectionQuery.Recent(int limit) -> {
                 List<String> own =
                         finished.stream().filter(orchestrator.ownership()::owns).toList();
@@ -75,8 +59,6 @@ public final class Inspector {
             }
             case InspectionQuery.PreviewRefunds(String id, long amount) -> previewRefunds(id, amount);
             case InspectionQuery.Parked(long before, int limit) -> parked(before, limit);
-            case InspectionQuery.PendingAs(String operation) ->
-                Reply.of(out -> out.list(dispatcher.pendingAs(operation), (each, to) -> to.text(each.owner())));
             case InspectionQuery.FailedLate(String checkout, List<String> operations) ->
                 Reply.of(out -> out.list(
                         operations.stream()
@@ -132,44 +114,6 @@ public final class Inspector {
         return Reply.of(out -> out.list(found, Inspection::write).number(next));
     }
 
-    /** It goes by the open calls, since unpacking every open checkout would hold the reactor up in a brownout. */
-    private Reply stuck(InspectionQuery.Wanted wanted, long latestMs) {
-        Map<String, Long> sinceMs = new HashMap<>();
-        Consumer<GatewayCall> note = call -> {
-            if (call.ref().kind() != OperationRef.Kind.REFUND) {
-                long callMs = call.ref().attempt() == 1
-                        ? call.sinceMs()
-                        : current(call.ref().owner()).waitingSinceMs();
-                if (callMs <= latestMs) {
-                    sinceMs.merge(call.ref().owner(), callMs, Math::min);
-                }
-            }
-        };
-        if (wanted.needsOperator()) {
-            dispatcher.forEachCallNeedingOperator(note);
-        } else {
-            dispatcher.forEachCall(note);
-            Stream.concat(orchestrator.unpackedCheckouts(), heldByRestore())
-                    .filter(each -> !each.isIdle() && each.changedAtMs() <= latestMs)
-                    .forEach(each -> sinceMs.merge(each.key(), each.changedAtMs(), Math::min));
-        }
-        PriorityQueue<WaitRank> longest = sinceMs.entrySet().stream()
-                .map(each -> new WaitRank(each.getValue(), each.getKey()))
-                .filter(rank -> rank.isAfter(wanted.after()))
-                .collect(toCollection(PriorityQueue::new));
-        return list(
-                sinceMs.size(),
-                Stream.generate(longest::remove).map(this::inspectStuck),
-                Math.min(wanted.limit(), longest.size()));
-    }
-
-    private Stream<Checkout> heldByRestore() {
-        return calls.heldCheckouts()
-                .filter(orchestrator.ownership()::owns)
-                .map(this::current)
-                .filter(each -> !each.isFinal());
-    }
-
     private Checkout current(String id) {
         return (Checkout) requireNonNull(orchestrator.find(id));
     }
@@ -182,10 +126,5 @@ public final class Inspector {
     private Inspection inspect(Checkout checkout) {
         return new Inspection(
                 (Checkout) orchestrator.shown(checkout), dispatcher.progress(checkout), checkout.waitingSinceMs());
-    }
-
-    private Inspection inspectStuck(WaitRank rank) {
-        Inspection found = inspect(current(rank.key()));
-        return new Inspection(found.checkout(), found.calls(), rank.sinceMs());
     }
 }

@@ -3,6 +3,7 @@ package pay.tessaly.engine.leader;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
@@ -10,10 +11,8 @@ import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.part.Duty;
 import pay.tessaly.engine.query.Callback;
-import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.query.JournalPage;
-import pay.tessaly.engine.query.OpenTransfer;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryQuery;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -23,9 +22,9 @@ import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.LegId;
 import pay.tessaly.money.ledger.Ledger;
 import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
-import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Verdict;
 import pay.tessaly.money.statement.LedgerQuery;
 import pay.tessaly.money.statement.Span;
@@ -160,6 +159,11 @@ public final class LedgerLeader extends SagaLeader {
     }
 
     @Override
+    void writePending(OperationRef ref, Encoder out) {
+        LedgerQuery.payout(ledger, ref.sagaKey()).write(out);
+    }
+
+    @Override
     Reply answer(Query query) {
         Journal journal = ledger.journal();
         return switch (query) {
@@ -174,16 +178,6 @@ public final class LedgerLeader extends SagaLeader {
                         position == 0 ? journal.positionBefore(timesMs.from()) : position,
                         timesMs,
                         limit);
-            case Query.Inspect(InspectionQuery.StuckTransfers asked) ->
-                OpenTransfer.answer(
-                        asked,
-                        ledger.openPayouts().stream().map(each -> OpenTransfer.of(each, dispatcher)),
-                        context.reactor().loop().wallMs());
-            case Query.Inspect(InspectionQuery.PendingAs(String operation)) ->
-                Reply.of(out -> out.list(
-                        dispatcher.pendingAs(operation),
-                        (ref, to) -> LedgerQuery.payout(ledger, Saga.key(ref.owner(), ref.part()))
-                                .write(to)));
             case Query.Find _, Query.AwaitLeg _, Query.OwedSales _, Query.OpenAt _, Query.Inspect _ ->
                 Verdict.NOT_FOUND;
         };

@@ -3,6 +3,7 @@ package pay.tessaly.engine.leader;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -20,6 +21,7 @@ import pay.tessaly.engine.gateway.ManualSettlement;
 import pay.tessaly.engine.metrics.StepMeters;
 import pay.tessaly.engine.part.SagaDuty;
 import pay.tessaly.engine.query.Callback;
+import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.Recovery;
@@ -54,6 +56,8 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
     /** Only for the steps of a restore. Payments know it as {@link #calls}. */
     final @Nullable Recovery recovery;
 
+    final TakeOver takeOver;
+    final SagaSurveys surveys;
     final Watches watches;
     private final LossScreen losses;
     private final StepMeters.Commits commits;
@@ -87,11 +91,13 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
         recovery = Recovery.ifNeeded(
                 reactor, leader, sagas, dispatcher, context.gateways(), context.feed(), context.history());
         calls = recovery == null ? new Calls.Direct(dispatcher) : recovery;
-        sagas.forEachOpenSaga(saga -> saga.forEachOpenCall(calls::inherit));
+        takeOver = new TakeOver(sagas, calls::inherit, dispatcher.slices());
+        surveys = new SagaSurveys(sagas, takeOver, dispatcher.slices());
     }
 
     /** The gateway won't repeat a callback that is answered, so the answer waits for all that the leader makes of it. */
     Decision take(Callback callback) {
+        takeOver.now(callback.outcome().ref().sagaKey());
         if (!dispatcher.calledBack(callback.outcome(), callback.fingerprint(), callback.signers())) {
             unclaimed(callback);
         }
@@ -114,6 +120,9 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
     public @Nullable Answer lossAgainstQuery(PartTag tag, Decoder query) {
         return losses.refusalOfQuery(tag, query);
     }
+
+    /** Shows the saga of a call that is pending at the gateway. */
+    abstract void writePending(OperationRef ref, Encoder out);
 
     /** Answers the queries that only this kind of shard knows. */
     abstract Reply answer(Query query);
@@ -193,18 +202,44 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
                 reply.accept(doubt);
             }
         } else if (query instanceof Query.OpenAt(int place, long page)) {
-            reply.accept(
-                    Answer.ok(new SagasAtGateway(sagas, context.gateways().roster(), place).onPage(page)::writeReply));
+            new SagasAtGateway(sagas, context.gateways().roster(), place)
+                    .onPage(page, dispatcher.slices(), found -> reply.accept(Answer.ok(found::writeReply)));
         } else if (query instanceof Query.AwaitLeg leg) {
             watches.await(leg.checkout(), leg, leg.holdMs(), reply);
         } else {
             Answer loss = LostCommits.refusalIfProved(leader);
-            reply.accept(loss != null ? loss : Answer.ok(answer(query)::writeReply));
+            if (loss != null) {
+                reply.accept(loss);
+            } else if (query instanceof Query.Inspect(InspectionQuery asked)) {
+                inspect(asked, reply);
+            } else {
+                reply.accept(Answer.ok(answer(query)::writeReply));
+            }
+        }
+    }
+
+    private void inspect(InspectionQuery query, Consumer<Answer> reply) {
+        long wallMs = context.reactor().loop().wallMs();
+        switch (query) {
+            case InspectionQuery.Stuck(InspectionQuery.Wanted wanted) ->
+                surveys.add(new StuckSagas(true, wanted, wallMs, sagas, dispatcher), reply);
+            case InspectionQuery.StuckTransfers(InspectionQuery.Wanted wanted) ->
+                surveys.add(new StuckSagas(false, wanted, wallMs, sagas, dispatcher), reply);
+            case InspectionQuery.PendingAs(String operation) ->
+                dispatcher.findPendingAs(
+                        operation,
+                        refs -> reply.accept(
+                                Answer.ok(Reply.of(out -> out.list(refs, this::writePending))::writeReply)));
+            default -> reply.accept(Answer.ok(answer(new Query.Inspect(query))::writeReply));
         }
     }
 
     void follow(Instruction instruction, Consumer<Answer> reply) {
         switch (instruction) {
+            // These speak for all the shard's calls, so their callers sit the take-over out.
+            case Instruction.OfRecovery _, Instruction.DateCalls _
+            when !takeOver.isDone() ->
+                reply.accept(new Answer.Moved(context.shard().id()));
             case Instruction.AdmitAhead ahead -> reply.accept(admitAhead(ahead.key(), ahead.order()));
             case Instruction.Cut cut -> {
                 barrier.answer(cut.query(), reply);
@@ -212,7 +247,8 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
             }
             case Instruction.OfRecovery asked ->
                 reply.accept(asked.query().answer(recovery, sagas, context.history(), context.feed()));
-            case Instruction.Settle settle ->
+            case Instruction.Settle settle -> {
+                takeOver.now(settle.asked().ref().sagaKey());
                 settle.asked().carryOut(sagas, dispatcher, report -> {
                     Act act = settle.act();
                     if (act != null && settle.asked().isTakenIn(report)) {
@@ -220,11 +256,13 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
                     }
                     reply.accept(Answer.ok(Reply.of(report)::writeReply));
                 });
+            }
             case Instruction.Brief(Briefing briefing) -> {
-                dispatcher.briefings().take(briefing, calls.followsLostCluster());
+                dispatcher.briefings().take(briefing, calls.followsLostCluster(), ref -> takeOver.now(ref.sagaKey()));
                 reply.accept(OK);
             }
             case Instruction.Refused(Briefing.Refusal refusal) -> {
+                takeOver.now(refusal.ref().sagaKey());
                 dispatcher.briefings().take(refusal, calls.followsLostCluster());
                 reply.accept(OK);
             }
@@ -265,7 +303,14 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
     void capturesOpened(Saga checkout) {}
 
     void opened(GatewayCall call) {
+        takeOver.opened(call.ref());
         calls.start(call);
+    }
+
+    /** For a capture that an earlier leader may have sent early. */
+    void resumed(GatewayCall call) {
+        takeOver.opened(call.ref());
+        calls.resume(call);
     }
 
     private void outdated(OperationRef ref) {
@@ -281,6 +326,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
     void changed(Saga saga) {
         watches.changed(saga);
         if (saga.isFinal()) {
+            takeOver.finished(saga);
             context.meters().finished(saga);
         }
         calls.changed(saga);
@@ -301,7 +347,11 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
     public void tick() {
         watches.expire();
         barrier.tick();
-        calls.tick();
+        surveys.tick();
+        // A recovery learns from the inherited calls which checkouts are in doubt.
+        if (takeOver.isDone()) {
+            calls.tick();
+        }
     }
 
     @Override
@@ -314,6 +364,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
         admission.end();
         calls.end();
         watches.end();
+        surveys.end();
     }
 
     private void tellSuccessor(Instruction news) {

@@ -3,7 +3,10 @@ package pay.tessaly.engine.leader;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.Consumer;
+import pay.tessaly.cluster.host.Slices;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.money.checkout.Challenge;
@@ -18,11 +21,9 @@ import pay.tessaly.money.saga.SagaStateMachine;
 
 /** Answers {@link Query.OpenAt} for one shard. */
 public record SagasAtGateway(SagaStateMachine sagas, GatewayRoster roster, int place) {
-    Reply onPage(long page) {
+    /** The first page has the sagas in memory too. They are listed in the turn that reads it, so none is missed as it parks or wakes. */
+    void onPage(long page, Slices slices, Consumer<Reply> then) {
         List<String> found = new ArrayList<>();
-        if (page == DeadlineIndex.NO_PAGE) {
-            sagas.forEachOpenSaga(saga -> consider(saga, found));
-        }
         if (sagas instanceof Ledger ledger) {
             ledger.finance()
                     .sweeps()
@@ -37,7 +38,17 @@ public record SagasAtGateway(SagaStateMachine sagas, GatewayRoster roster, int p
                     }
                 })
                 : DeadlineIndex.NO_PAGE;
-        return Reply.of(out -> out.text(found.isEmpty() ? "" : found.getFirst()).number(next));
+        Iterator<String> keys = (page == DeadlineIndex.NO_PAGE ? sagas.openKeys() : List.<String>of()).iterator();
+        slices.repeat(
+                () -> found.size() < 2 && keys.hasNext(),
+                () -> {
+                    Saga saga = sagas.find(keys.next());
+                    if (saga != null && !saga.isFinal()) {
+                        consider(saga, found);
+                    }
+                },
+                () -> then.accept(Reply.of(
+                        out -> out.text(found.isEmpty() ? "" : found.getFirst()).number(next))));
     }
 
     /** Binding an older cluster's account needs one whose hold is known, so the next of those takes the first one's place. */

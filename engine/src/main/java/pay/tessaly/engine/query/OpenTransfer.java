@@ -3,7 +3,6 @@ package pay.tessaly.engine.query;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.stream.Stream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -12,7 +11,6 @@ import pay.tessaly.engine.gateway.CallProgress;
 import pay.tessaly.money.checkout.Refund;
 import pay.tessaly.money.payout.Payout;
 import pay.tessaly.money.saga.OperationRef;
-import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
 
 /**
@@ -29,22 +27,28 @@ public record OpenTransfer(OperationRef ref, String currency, long amount, long 
         return new WaitRank(createdAtMs, ref.kind().name() + ':' + ref.owner() + ':' + ref.part());
     }
 
-    public static OpenTransfer of(Refund refund, CallDispatcher dispatcher) {
-        return new OpenTransfer(
-                ref(OperationRef.Kind.REFUND, refund),
-                refund.currency(),
-                refund.split().amount(),
-                refund.createdAtMs(),
-                progressOf(refund, dispatcher));
+    public static OpenTransfer of(Saga transfer, CallDispatcher dispatcher) {
+        return of(transfer, progressOf(transfer, dispatcher));
     }
 
-    public static OpenTransfer of(Payout payout, CallDispatcher dispatcher) {
-        return new OpenTransfer(
-                ref(OperationRef.Kind.PAYOUT, payout),
-                payout.currency(),
-                payout.amount(),
-                payout.createdAtMs(),
-                progressOf(payout, dispatcher));
+    public static OpenTransfer of(Saga transfer, List<CallProgress> calls) {
+        return switch (transfer) {
+            case Refund refund ->
+                new OpenTransfer(
+                        ref(OperationRef.Kind.REFUND, refund),
+                        refund.currency(),
+                        refund.split().amount(),
+                        refund.createdAtMs(),
+                        calls);
+            case Payout payout ->
+                new OpenTransfer(
+                        ref(OperationRef.Kind.PAYOUT, payout),
+                        payout.currency(),
+                        payout.amount(),
+                        payout.createdAtMs(),
+                        calls);
+            default -> throw new IllegalArgumentException("neither a refund nor a payout: " + transfer.key());
+        };
     }
 
     /** Only a restored cluster has an open refund or payout that its dispatcher lacks. */
@@ -58,19 +62,6 @@ public record OpenTransfer(OperationRef ref, String currency, long amount, long 
 
     private static OperationRef ref(OperationRef.Kind kind, Saga saga) {
         return new OperationRef(kind, Saga.ownerOf(saga.key()), Saga.idOf(saga.key()), 1);
-    }
-
-    public static Reply answer(InspectionQuery.StuckTransfers query, Stream<OpenTransfer> open, long wallMs) {
-        InspectionQuery.Wanted wanted = query.wanted();
-        List<OpenTransfer> stuck = open.filter(each -> each.createdAtMs <= wallMs - wanted.forMs())
-                .filter(each -> !wanted.needsOperator() || each.calls.stream().anyMatch(CallProgress::needsOperator))
-                .toList();
-        List<OpenTransfer> first = stuck.stream()
-                .filter(each -> each.rank().isAfter(wanted.after()))
-                .sorted(OLDEST_FIRST)
-                .limit(query.limit())
-                .toList();
-        return Reply.of(out -> out.number(stuck.size()).list(first, OpenTransfer::write));
     }
 
     @Override

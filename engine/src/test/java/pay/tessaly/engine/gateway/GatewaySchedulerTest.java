@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.host.Slices;
 import pay.tessaly.cluster.statemachine.Continuity;
 import pay.tessaly.cluster.statemachine.Gate;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -247,6 +248,8 @@ class GatewaySchedulerTest {
         assertThat(sent).isEmpty();
 
         hasLease = true;
+        loop.runTimers();
+        assertThat(sent).hasSize(Slices.MOST_STEPS);
         loop.runTimers();
         assertThat(sent).hasSize(1000);
     }

@@ -343,12 +343,19 @@ public final class CheckoutSteps {
         action.accept(detail instanceof GatewayCall.Plain ? call : call.with(detail));
     }
 
+    /** How many captures follow the order's authorization without being asked for. */
+    public static int capturesUnasked(Order order, boolean oneCapture) {
+        return order.manualCapture() ? 0 : oneCapture ? 1 : order.captureCount();
+    }
+
     private GatewayCall.Detail detailOf(Kind kind, int leg) {
         return switch (kind) {
             case AUTHORIZATION -> {
                 ThreeDSecure allowed = order.threeDSecure();
                 yield new GatewayCall.Holding(
-                        allowed == null ? "" : allowed.returnUrl(), holdLacksTerms ? "" : holdTermsAt(gateway));
+                        allowed == null ? "" : allowed.returnUrl(),
+                        holdLacksTerms ? "" : holdTermsAt(gateway),
+                        capturesUnasked(order, oneCapture));
             }
             case CAPTURE -> {
                 if (voiding().hasSucceeded()) {

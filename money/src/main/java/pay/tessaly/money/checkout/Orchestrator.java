@@ -355,11 +355,6 @@ public final class Orchestrator implements SagaStateMachine, Part {
         return checkouts.active().filter(checkout -> checkout.phase() == Checkout.Phase.POSTING);
     }
 
-    /** The open checkouts that cost nothing to look at. All that wait for the ledger are among them. */
-    public Stream<Checkout> unpackedCheckouts() {
-        return checkouts.active();
-    }
-
     public int openCheckoutCount() {
         return checkouts.openCount();
     }
@@ -512,6 +507,12 @@ public final class Orchestrator implements SagaStateMachine, Part {
 
     private Sagas<?> holderOf(String key) {
         return Saga.hasOwner(key) ? refunds : checkouts;
+    }
+
+    @Override
+    public List<String> openKeys() {
+        return Stream.concat(checkouts.due(Long.MAX_VALUE).stream(), refunds.due(Long.MAX_VALUE).stream())
+                .toList();
     }
 
     @Override

@@ -528,6 +528,11 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
     }
 
     @Override
+    public List<String> openKeys() {
+        return payouts.due(Long.MAX_VALUE);
+    }
+
+    @Override
     public void forEachOpenSaga(Consumer<Saga> action) {
         payouts.open().forEach(action);
     }

@@ -29,8 +29,14 @@ public record GatewayCall(
      * An authorization. The gateway keeps its terms for a restore.
      *
      * @param returnUrl where its shopper goes after a challenge, or empty if none is allowed
+     * @param captures how many calls will follow its success without being asked for
      */
-    public record Holding(String returnUrl, String terms) implements Detail {}
+    public record Holding(String returnUrl, String terms, int captures) implements Detail {
+        /** For one that is only looked up. */
+        public Holding(String returnUrl, String terms) {
+            this(returnUrl, terms, 0);
+        }
+    }
 
     /** A capture of legs that their client asked for one by one. The gateway keeps its terms for a restore. */
     public record OneLeg(String terms) implements Detail {}
@@ -57,7 +63,12 @@ public record GatewayCall(
 
     /** Empty if the order allows no challenge. */
     public String returnUrl() {
-        return detail instanceof Holding(String url, String _) ? url : "";
+        return detail instanceof Holding holding ? holding.returnUrl : "";
+    }
+
+    /** See {@link Holding}. */
+    public int capturesToCome() {
+        return detail instanceof Holding holding ? holding.captures : 0;
     }
 
     /** What the gateway keeps as the operation's {@code metadata.reason} or {@code metadata.terms}, or empty. */
@@ -66,7 +77,7 @@ public record GatewayCall(
             case OneLeg(String terms) -> terms;
             case Undoing(String reason) -> reason;
             case Refunding(String terms) -> terms;
-            case Holding(String _, String terms) -> terms;
+            case Holding holding -> holding.terms;
             case Plain _, Barred _, Paying _ -> "";
         };
     }
@@ -97,7 +108,8 @@ public record GatewayCall(
                 .text(subject);
         switch (detail) {
             case Plain _ -> out.number(0);
-            case Holding(String url, String terms) -> out.number(1).text(url).text(terms);
+            case Holding(String url, String terms, int captures) ->
+                out.number(1).text(url).text(terms).number(captures);
             case OneLeg(String terms) -> out.number(2).text(terms);
             case Barred _ -> out.number(3);
             case Paying(String account) -> out.number(9).text(account);
@@ -115,7 +127,7 @@ public record GatewayCall(
         int tag = in.count();
         return switch (tag) {
             case 0 -> PLAIN;
-            case 1 -> new Holding(in.text(), in.text());
+            case 1 -> new Holding(in.text(), in.text(), in.count());
             case 2 -> new OneLeg(in.text());
             case 3 -> new Barred();
             case 4 -> new Undoing(in.text());

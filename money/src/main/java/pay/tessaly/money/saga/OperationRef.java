@@ -26,6 +26,14 @@ public record OperationRef(Kind kind, String owner, String part, int attempt) im
         public static final List<Kind> ALL = List.of(values());
     }
 
+    /** The key of the saga that makes the call. */
+    public String sagaKey() {
+        return switch (kind) {
+            case AUTHORIZATION, CAPTURE, VOID, REVERSAL -> owner;
+            case REFUND, PAYOUT -> Saga.key(owner, part);
+        };
+    }
+
     /** Unlike an enum's own hash, this is the same in every run, and so is the order of a map. */
     @Override
     public int hashCode() {

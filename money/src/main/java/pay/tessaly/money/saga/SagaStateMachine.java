@@ -1,5 +1,6 @@
 package pay.tessaly.money.saga;
 
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
@@ -20,6 +21,9 @@ public interface SagaStateMachine {
     default Saga shown(Saga saga) {
         return saga;
     }
+
+    /** The keys of the open sagas that aren't parked. It unpacks none. */
+    List<String> openKeys();
 
     void forEachOpenSaga(Consumer<Saga> action);
 

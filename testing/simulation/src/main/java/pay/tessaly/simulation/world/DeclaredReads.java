@@ -3,6 +3,7 @@ package pay.tessaly.simulation.world;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -29,12 +30,18 @@ public final class DeclaredReads implements StateMachine {
 
     private static final long RULE_EVERY_MS = 1000;
 
+    /** About what it takes to find a record and to unpack it, and to pass one in a scan. */
+    private static final long LOOK_UP_US = 5;
+
+    private static final long SCAN_US = 1;
+
     private static final int CALLERS_SHOWN = 8;
 
     private record Rule(ShardHistory.Evictable evictable, long end, long takenMs, long batch) {}
 
     private final Timeline time;
     private final String name;
+    private final LongConsumer visit;
     private final ShardHistory history;
     private final boolean hides;
     private final StateMachine real;
@@ -47,18 +54,25 @@ public final class DeclaredReads implements StateMachine {
     private long commandStart;
 
     private DeclaredReads(
-            Timeline time, String name, ShardHistory history, Function<ShardHistory, StateMachine> factory) {
+            Timeline time,
+            String name,
+            LongConsumer visit,
+            ShardHistory history,
+            Function<ShardHistory, StateMachine> factory) {
         this.time = time;
         this.name = name;
+        this.visit = visit;
         this.history = history;
         hides = name.hashCode() % 2 == 0;
         real = factory.apply(new Watched());
     }
 
-    static StateMachine.Factory around(Timeline time, String node, StateMachine.Factory factory) {
+    /** @param visit is told what each record that the machine reads would cost, in microseconds */
+    static StateMachine.Factory around(Timeline time, String node, LongConsumer visit, StateMachine.Factory factory) {
         return (reactor, shard, history) -> new DeclaredReads(
                 time,
                 "shard " + shard.id() + " on " + node,
+                visit,
                 history,
                 watched -> factory.create(reactor, shard, watched));
     }
@@ -123,6 +137,7 @@ public final class DeclaredReads implements StateMachine {
     /** The history as the machine sees it. */
     private final class Watched implements ShardHistory {
         private @Nullable Item checked(@Nullable Item item) {
+            visit.accept(LOOK_UP_US);
             if (item != null && mayBeGone(item)) {
                 refuse(item);
             }
@@ -156,6 +171,7 @@ public final class DeclaredReads implements StateMachine {
         @Override
         public boolean scan(long from, Predicate<Item> visitor) {
             return history.scan(from, item -> {
+                visit.accept(SCAN_US);
                 if (commandStart != 0 && inForce != null && item.position() < inForce.end) {
                     refuse(item);
                 }

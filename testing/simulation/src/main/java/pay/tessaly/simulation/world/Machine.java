@@ -151,7 +151,7 @@ public final class Machine {
         loops.clear();
         workers.clear();
         for (int reactor = 0; reactor < ReactorRoles.ofCores(member.cores()).count(); reactor++) {
-            loops.add(new SimulatedLoop(started.newStrand(false), originMs));
+            loops.add(new SimulatedLoop(started.newLoopStrand(), originMs));
         }
         logWriter = started.newStrand(true);
         logWriter.delayTurns(logDelayUs);
@@ -248,7 +248,7 @@ public final class Machine {
     }
 
     private StateMachine.Factory checkReads(StateMachine.Factory factory) {
-        return DeclaredReads.around(world.time(), name(), factory);
+        return DeclaredReads.around(world.time(), name(), process::visit, factory);
     }
 
     /** For its next starts, in place of {@link DeclaredReads}. */
@@ -417,7 +417,10 @@ public final class Machine {
         return label;
     }
 
+    /** Work on an item nearly always reads a clock or hands a task on, so each such use counts as a visit. */
     private final class SimulatedLoop implements Loop {
+        private static final long USE_US = 1;
+
         private final NodeProcess.Strand strand;
         private final long originMs;
         private final List<Runnable> heldHttp = new ArrayList<>();
@@ -430,6 +433,7 @@ public final class Machine {
 
         @Override
         public void execute(Runnable task) {
+            process.visit(USE_US);
             strand.execute(task);
         }
 
@@ -442,6 +446,7 @@ public final class Machine {
 
         @Override
         public long nowMs() {
+            process.visit(USE_US);
             long nowUs = strand.callersNowUs();
             return originMs + (nowUs + nowUs * driftPerMillion / 1_000_000) / 1000;
         }
@@ -453,11 +458,13 @@ public final class Machine {
 
         @Override
         public long wallMs() {
+            process.visit(USE_US);
             return Timeline.EPOCH_MS + time.nowMs() + wallErrorMs;
         }
 
         @Override
         public void schedule(long delayMs, Runnable task) {
+            process.visit(USE_US);
             time.afterUs(delayMs * 1_000_000_000 / (1_000_000 + driftPerMillion) + 1, () -> {
                 if (heldTimers == null) {
                     strand.fire(task);

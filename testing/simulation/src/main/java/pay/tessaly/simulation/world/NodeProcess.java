@@ -19,6 +19,12 @@ final class NodeProcess {
     private static final int TASKS_PER_TURN = 32;
     private static final long CPU_READING_US = 2;
 
+    /** A task that has visited so little takes no time, like all the other work here. */
+    private static final long FREE_VISITS_US = 2000;
+
+    /** A real node logs a turn of this length. */
+    private static final long LONGEST_TASK_US = 100_000;
+
     private final Timeline time;
     private final String name;
     private final List<Strand> strands = new ArrayList<>();
@@ -36,6 +42,12 @@ final class NodeProcess {
     Strand newStrand(boolean mayBlock) {
         strands.add(new Strand(mayBlock));
         return strands.getLast();
+    }
+
+    Strand newLoopStrand() {
+        Strand strand = newStrand(false);
+        strand.isLoop = true;
+        return strand;
     }
 
     /** A thread that never blocks, and that starts with its first task, as a real node's background threads do. */
@@ -119,6 +131,21 @@ final class NodeProcess {
         }
     }
 
+    /** A loop's task has visited an item, which would take a real one about this long. */
+    void visit(long costUs) {
+        if (running == null || !running.isLoop) {
+            return;
+        }
+        running.visitsUs += costUs;
+        if (running.visitsUs > FREE_VISITS_US) {
+            spend(costUs);
+        }
+        if (running.visitsUs > LONGEST_TASK_US) {
+            running.visitsUs = Long.MIN_VALUE;
+            time.fail("a turn of " + name + " takes over 100 ms, so it must run in slices", new Throwable("the task"));
+        }
+    }
+
     void stretchCpu(int times) {
         cpuStretch = times;
     }
@@ -154,6 +181,8 @@ final class NodeProcess {
         private long busyUntilUs;
         private long startDelayUs;
         private long cpuUs;
+        private boolean isLoop;
+        private long visitsUs;
 
         private Strand(boolean mayBlock) {
             this.mayBlock = mayBlock;
@@ -225,6 +254,7 @@ final class NodeProcess {
                     left > 0 && !tasks.isEmpty() && mayRun() && busyUntilUs <= time.nowUs();
                     left--) {
                 running = this;
+                visitsUs = 0;
                 run(tasks.remove());
                 running = null;
             }
