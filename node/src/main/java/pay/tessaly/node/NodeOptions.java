@@ -161,6 +161,7 @@ final class NodeOptions {
                         new LossConsent(HexFormat.of().toHexDigits(new SecureRandom().nextInt())),
                         NodeConfig.LOG_SEGMENT_BYTES,
                         NodeConfig.KEY_HASH_BITS,
+                        Runtime.getRuntime().maxMemory(),
                         GatewaySettings.of(
                                 gatewayUrls, declared.keyTtlMs(), System.getenv(SandboxRoutes.URL_VARIABLE) != null),
                         FeatureLevel.LATEST),

@@ -21,6 +21,7 @@ public record NodeConfig(
         LossConsent lossConsent,
         int logSegmentBytes,
         int keyHashBits,
+        long heapBytes,
         ClusterSettings clusterSettings,
         FeatureLevel newestLevel) {
     public static final int LOG_SEGMENT_BYTES = 16 << 20;

@@ -3,8 +3,6 @@ package pay.tessaly.cluster.directory;
 import java.util.List;
 import java.util.function.BiConsumer;
 import pay.tessaly.base.Encodable;
-import pay.tessaly.cluster.placement.Placement;
-import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.ShortDisks;
 import pay.tessaly.cluster.statemachine.Reactor;
 
@@ -26,13 +24,10 @@ final class DiskNews {
     void announceOwn(boolean isShort) {
         hear(new Gossip.ShortOfDisk(self, isShort));
         if (isShort || wasShort) {
-            Placement placement = reactor.view().newest();
-            placement.shards().stream()
-                    .filter(shard -> shard.replicaIdOf(self) != Shard.NO_REPLICA_ID)
-                    .flatMap(shard ->
-                            shard.peers(shard.replicaIdOf(self)).mapToObj(peer -> placement.address(shard.id(), peer)))
-                    .distinct()
-                    .forEach(address -> send.accept(address, new Gossip.ShortOfDisk(self, isShort)));
+            reactor.view()
+                    .newest()
+                    .sharingAShardWith(self)
+                    .forEach(peer -> send.accept(peer.address(), new Gossip.ShortOfDisk(self, isShort)));
         }
         wasShort = isShort;
     }

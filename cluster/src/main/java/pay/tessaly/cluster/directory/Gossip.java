@@ -1,6 +1,9 @@
 package pay.tessaly.cluster.directory;
 
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -55,6 +58,9 @@ sealed interface Gossip extends Encodable {
 
     record Witnessed(String node, long position) implements Gossip {}
 
+    /** What one replica of each kind may count on at the sender: see {@link HeapNews}. Since V0_8. */
+    record Heap(String node, Map<String, Long> byKind, boolean wantsAnswer) implements Gossip {}
+
     record News(Placement placement) implements Gossip {}
 
     record Changed(Change change) implements Gossip {}
@@ -96,6 +102,13 @@ sealed interface Gossip extends Encodable {
             case Synced(String node, long position) -> out.number(11).text(node).number(position);
             case Witnessed(String node, long position) ->
                 out.number(12).text(node).number(position);
+            case Heap(String node, Map<String, Long> byKind, boolean wantsAnswer) ->
+                out.number(13)
+                        .text(node)
+                        .list(
+                                new TreeMap<>(byKind).entrySet(),
+                                (kind, to) -> to.text(kind.getKey()).number(kind.getValue()))
+                        .flag(wantsAnswer);
             case Ping(long version, long askedMs) ->
                 out.number(6).number(version).number(askedMs);
             case Pong(
@@ -140,6 +153,12 @@ sealed interface Gossip extends Encodable {
             case 10 -> new ShortShards(in.list(Decoder::count), in.flag());
             case 11 -> new Synced(in.text(), in.number());
             case 12 -> new Witnessed(in.text(), in.number());
+            case 13 ->
+                new Heap(
+                        in.text(),
+                        in.list(from -> Map.entry(from.text(), from.number())).stream()
+                                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue, Math::min)),
+                        in.flag());
             default -> throw MalformedException.unknown("gossip", tag);
         };
     }

@@ -73,6 +73,7 @@ public final class Membership {
     private final ClockPoller clocks;
     private final LeaseRenewal renewal;
     private final DiskNews diskNews;
+    private final HeapNews heapNews;
     private final SettingsReach reach;
     private final DirectoryLocator locator;
     private final FolderWitness folders;
@@ -108,6 +109,7 @@ public final class Membership {
         monitor = new PeerMonitor(reactor.loop(), clock, reactor.view().health(), slowness);
         clocks = new ClockPoller(reactor.loop(), clock);
         diskNews = new DiskNews(reactor, self.name(), this::send);
+        heapNews = new HeapNews(reactor, self, config.heapBytes(), this::send);
         renewal = new LeaseRenewal(reactor.loop(), reactor.view().settings());
         reach = new SettingsReach(reactor, self, this::ping);
         folders = new FolderWitness(reactor, self.name(), disk, worker, this::send);
@@ -162,6 +164,7 @@ public final class Membership {
         peers.sample().forEach(this::ping);
         cutOff.onPinged();
         diskNews.announceShards();
+        heapNews.tick();
         folders.tick(peers.sample());
         ticksWithPings++;
         clocks.tick(peers).forEach(this::ping);
@@ -266,6 +269,7 @@ public final class Membership {
         Placement newest = requireNonNull(reactor.view().settings().newest());
         reactor.view().adopt(locator.correct(lastSaved), locator.correct(newest));
         peers = GossipPeers.of(reactor.view().newest(), self);
+        heapNews.follow(reactor.view().newest());
     }
 
     /** Compares placements, clocks and health with another node. */
@@ -312,6 +316,7 @@ public final class Membership {
             }
             case Gossip.ShortOfDisk news -> diskNews.hear(news);
             case Gossip.ShortShards news -> diskNews.hear(news);
+            case Gossip.Heap news -> heapNews.hear(from, news);
             case Gossip.Synced news -> folders.hear(from, news);
             case Gossip.Witnessed word -> folders.hear(word);
             case Gossip.Ping ping -> onPing(from, ping);
@@ -373,6 +378,7 @@ public final class Membership {
                     Gossip.Pong _,
                     Gossip.Whereabouts _,
                     Gossip.ShortOfDisk _,
+                    Gossip.Heap _,
                     Gossip.Synced _,
                     Gossip.Witnessed _,
                     Gossip.ShortShards _ -> lobby.greet(from);

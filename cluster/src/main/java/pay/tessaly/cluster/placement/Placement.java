@@ -15,6 +15,8 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -201,6 +203,17 @@ public final class Placement implements Encodable {
         return requireNonNull(
                         members.get(shard(shard).assignments().get(replicaId).node()))
                 .address();
+    }
+
+    /** The other members that have a replica of a shard which this node has or is getting. */
+    public List<Member> sharingAShardWith(String node) {
+        return shards.stream()
+                .filter(shard -> shard.involves(node))
+                .flatMap(shard -> IntStream.range(0, shard.replicas()).mapToObj(shard::node))
+                .distinct()
+                .filter(other -> !other.equals(node))
+                .flatMap(other -> Stream.ofNullable(member(other)))
+                .toList();
     }
 
     @Override

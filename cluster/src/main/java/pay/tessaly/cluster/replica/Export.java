@@ -77,6 +77,7 @@ final class Export {
 
     private @Nullable HandoffState handoffState;
     private long usedMs;
+    private long snapshotUsedMs;
 
     /** @param isSoundVoter whether the replica has an assignment, and knows of no loss in it */
     Export(
@@ -155,6 +156,7 @@ final class Export {
                                 ? new Answer.Ok(new byte[0])
                                 : Answer.unavailable("keep that copy"));
             case SNAPSHOT -> {
+                snapshotUsedMs = usedMs;
                 if (snapshots.size() >= view.placement().shard(shard).replicas()) {
                     snapshots.remove(Collections.min(snapshots.keySet()));
                 }
@@ -168,6 +170,7 @@ final class Export {
                 }));
             }
             case IMAGE -> {
+                snapshotUsedMs = usedMs;
                 Snapshot snapshot = snapshots.get(request.number());
                 int from = request.count();
                 reply.accept(
@@ -216,8 +219,11 @@ final class Export {
 
     void tick() {
         files.tick();
-        if (loop.nowMs() - usedMs > KEEP_UNUSED_MS) {
+        // Other fetches may never pause, and an image keeps its sagas in memory after they have ended.
+        if (loop.nowMs() - snapshotUsedMs > KEEP_UNUSED_MS) {
             snapshots.clear();
+        }
+        if (loop.nowMs() - usedMs > KEEP_UNUSED_MS) {
             readAhead.clear();
         }
     }

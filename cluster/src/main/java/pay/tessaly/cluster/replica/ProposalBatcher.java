@@ -13,6 +13,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Evicted;
 import pay.tessaly.base.MalformedException;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.archive.upload.ArchiveGate;
 import pay.tessaly.cluster.host.Bulkhead;
 import pay.tessaly.cluster.host.CorruptException;
@@ -552,8 +553,8 @@ final class ProposalBatcher implements Leader {
     }
 
     @Override
-    public byte[] image() {
-        return machine.toBytes();
+    public Pieces image() {
+        return Pieces.of(machine);
     }
 
     @Override

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.health.NodeHealth;
 import pay.tessaly.cluster.placement.ArchivedSettings;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.ReplicaHeaps;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.SettingsLease;
 import pay.tessaly.cluster.placement.Shard;
@@ -35,6 +36,7 @@ public final class View {
     private final SettingsLease settings = new SettingsLease();
     private final ArchivedSettings archivedSettings = new ArchivedSettings();
     private final ShortDisks shortDisks = new ShortDisks();
+    private final ReplicaHeaps heaps = new ReplicaHeaps();
     private final Silences silences = new Silences();
     private final Contacts contacts = new Contacts();
     private volatile @Nullable Known known;
@@ -172,6 +174,10 @@ public final class View {
 
     public ShortDisks shortDisks() {
         return shortDisks;
+    }
+
+    public ReplicaHeaps heaps() {
+        return heaps;
     }
 
     public Silences silences() {

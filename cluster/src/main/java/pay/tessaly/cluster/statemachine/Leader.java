@@ -1,6 +1,7 @@
 package pay.tessaly.cluster.statemachine;
 
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.route.Router;
 
 /** What a {@link LeaderRole} can ask of its replica. */
@@ -61,5 +62,5 @@ public interface Leader {
     }
 
     /** The whole state machine's binary form, as of all that is applied. */
-    byte[] image();
+    Pieces image();
 }

@@ -108,6 +108,7 @@ final class ScratchCluster {
                 new LossConsent(name),
                 LOG_SEGMENT_BYTES,
                 NodeConfig.KEY_HASH_BITS,
+                Runtime.getRuntime().maxMemory(),
                 ClusterSettings.NONE,
                 FeatureLevel.LATEST);
         return new ServerConfig(

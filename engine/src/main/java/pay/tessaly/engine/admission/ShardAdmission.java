@@ -10,7 +10,9 @@ import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.CheckoutSize;
 import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.saga.OneStepSaga;
 
 /**
  * What a shard's leader asks before it takes on work that will call the gateway. Each method gives a refusal, or null and counts
@@ -23,18 +25,19 @@ public final class ShardAdmission {
     /** After this long the work is no longer counted on, and is asked about again. */
     private static final long AHEAD_MS = 2000;
 
-    /** The hard caps of one kind of shard. */
+    /** What else limits the work of one kind of shard. */
     @FunctionalInterface
-    public interface MemoryCaps {
+    public interface Caps {
         /** Names one that is reached, or gives null. */
         @Nullable
-        String reached(boolean forNewSaga);
+        String reached(Work work);
     }
 
     private final Loop loop;
     private final Leader leader;
 
-    private final MemoryCaps caps;
+    private final Caps caps;
+    private final MemoryRoom memory;
 
     /** Until when each saga that was admitted ahead of its write may start. The oldest comes first. */
     private final Map<String, Long> admittedAhead = new LinkedHashMap<>();
@@ -44,13 +47,14 @@ public final class ShardAdmission {
     private boolean isAskedAhead;
     private long nextSlowStepMs = Long.MIN_VALUE;
 
-    public ShardAdmission(Loop loop, Leader leader, MemoryCaps caps, Supplier<FeatureLevel> level) {
+    public ShardAdmission(Loop loop, Leader leader, Caps caps, MemoryRoom memory, Supplier<FeatureLevel> level) {
         this.level = level;
         held = new HeldRoom(loop, leader);
         this.loop = loop;
         this.leader = leader;
 
         this.caps = caps;
+        this.memory = memory;
     }
 
     /** Asks about a saga whose write has to wait for a request to the gateway. Asked twice, admission would give all room to first askers. */
@@ -86,15 +90,16 @@ public final class ShardAdmission {
         if (redeem(id)) {
             return null;
         }
+        int bytes = CheckoutSize.mostBytes(id, order);
         if (!order.needsCard()) {
-            return admitWithoutCalls(true);
+            return admitWithoutCalls(Work.CHECKOUT, bytes);
         }
         long timeoutMs = order.manualCapture() ? GatewayBudget.FINAL_WITHIN_MS : order.timeoutS() * 1000L;
         int captures = Crowd.capturesOf(order, oneCapture);
         Shortage crowded = order.threeDSecure() == null
                 ? null
                 : gateway.admit(Work.SHOPPER, Crowd.callsOf(captures), timeoutMs, loop.nowMs());
-        return crowded != null ? refusal(crowded) : admit(true, gateway, Work.CHECKOUT, 1 + captures, timeoutMs);
+        return crowded != null ? refusal(crowded) : admit(gateway, Work.CHECKOUT, 1 + captures, bytes, timeoutMs);
     }
 
     /** The capture of a hold. Its goods may be shipped, so it must never time out in our own queue. */
@@ -106,36 +111,41 @@ public final class ShardAdmission {
     /** The capture of one leg, which has no timeout of its own. */
     public @Nullable Answer captureLeg(Checkout hold, GatewayBudget gateway) {
         boolean makesNoCall = hold.steps().hasOneCapture() && hold.waitingLegs().size() > 1;
-        return makesNoCall ? admitWithoutCalls(false) : capture(hold, gateway, 1, GatewayBudget.FINAL_WITHIN_MS);
+        return makesNoCall
+                ? admitWithoutCalls(Work.CAPTURE, hold.mostBytes())
+                : capture(hold, gateway, 1, GatewayBudget.FINAL_WITHIN_MS);
     }
 
     /** Captures that are asked for before the shopper has passed come with the crowd's, in so far as it doesn't count them yet. */
     private @Nullable Answer capture(Checkout hold, GatewayBudget gateway, int legs, long timeoutMs) {
         if (!hold.order().needsCard()) {
-            return admitWithoutCalls(false);
+            return admitWithoutCalls(Work.CAPTURE, hold.mostBytes());
         }
         boolean swellsCrowd = hold.order().threeDSecure() != null
                 && hold.phase() == Checkout.Phase.AUTHORIZING
                 && Crowd.callsOf(Crowd.capturesOf(hold) + legs) > Crowd.callsOf(0);
         Shortage crowded =
                 swellsCrowd ? gateway.admit(Work.SHOPPER, Crowd.callsOf(legs), timeoutMs, loop.nowMs()) : null;
-        return crowded != null ? refusal(crowded) : admit(false, gateway, Work.CAPTURE, legs, timeoutMs);
+        return crowded != null ? refusal(crowded) : admit(gateway, Work.CAPTURE, legs, hold.mostBytes(), timeoutMs);
     }
 
     public @Nullable Answer refunds(GatewayBudget gateway, int count) {
         Answer loss = LostCommits.refusalIfProved(leader);
-        return loss != null ? loss : admit(true, gateway, Work.REFUND, count, GatewayBudget.FINAL_WITHIN_MS);
+        return loss != null
+                ? loss
+                : admit(gateway, Work.REFUND, count, count * OneStepSaga.USUAL_BYTES, GatewayBudget.FINAL_WITHIN_MS);
     }
 
     /** One that a client asks for. */
     public @Nullable Answer payout(GatewayBudget gateway) {
         Answer doubt = LostCommits.refusalIfPossible(leader);
-        return doubt != null ? doubt : admit(true, gateway, Work.PAYOUT, 1, GatewayBudget.FINAL_WITHIN_MS);
+        return doubt != null
+                ? doubt
+                : admit(gateway, Work.PAYOUT, 1, OneStepSaga.USUAL_BYTES, GatewayBudget.FINAL_WITHIN_MS);
     }
 
-    /** The cancel of a hold. */
-    public @Nullable Answer cancel(GatewayBudget gateway) {
-        return admit(false, gateway, Work.CANCEL, 1, GatewayBudget.FINAL_WITHIN_MS);
+    public @Nullable Answer cancel(Checkout hold, GatewayBudget gateway) {
+        return admit(gateway, Work.CANCEL, 1, hold.mostBytes(), GatewayBudget.FINAL_WITHIN_MS);
     }
 
     /** How many voids of expired holds may start now. They are accepted work, so no cap stops them. Ask again soon, since it starts slowly. */
@@ -145,7 +155,7 @@ public final class ShardAdmission {
 
     /** The same, for a run's payouts, which are new work. */
     public int takeSpareForRun(List<GatewayBudget> gateways, int wanted) {
-        return whyFull(true) == null && !leader.gate().isBehind() && LostCommits.refusalIfPossible(leader) == null
+        return whyFull(Work.RUN) == null && !leader.gate().isBehind() && LostCommits.refusalIfPossible(leader) == null
                 ? takeSpare(gateways, Work.RUN, wanted)
                 : 0;
     }
@@ -162,15 +172,16 @@ public final class ShardAdmission {
         return granted;
     }
 
-    private @Nullable Answer admit(boolean newSaga, GatewayBudget gateway, Work work, int calls, long timeoutMs) {
-        Answer full = admitWithoutCalls(newSaga);
+    private @Nullable Answer admit(GatewayBudget gateway, Work work, int calls, int bytes, long timeoutMs) {
+        String full = whyFull(work);
         if (full != null) {
-            return full;
+            return Answer.overloaded(full);
         }
         Shortage shortage = gateway.admit(work, calls, timeoutMs, loop.nowMs());
         if (shortage != null) {
             return refusal(shortage);
         }
+        memory.take(work, bytes);
         if (work.holdsRoom() && isAskedAhead) {
             gateway.letFade(work, calls);
         } else if (work.holdsRoom()) {
@@ -185,19 +196,26 @@ public final class ShardAdmission {
                 : Answer.overloaded(shortage.detail());
     }
 
-    private @Nullable Answer admitWithoutCalls(boolean newSaga) {
-        String why = whyFull(newSaga);
-        return why == null ? null : Answer.overloaded(why);
+    private @Nullable Answer admitWithoutCalls(Work work, int bytes) {
+        String full = whyFull(work);
+        if (full != null) {
+            return Answer.overloaded(full);
+        }
+        memory.take(work, bytes);
+        return null;
     }
 
     /** On a large cluster, no one node has enough waiting here to notice a queue. */
-    private @Nullable String whyFull(boolean newSaga) {
-        if (newSaga && leader.isDiskNearlyFull()) {
+    private @Nullable String whyFull(Work work) {
+        if (work.startsSaga() && leader.isDiskNearlyFull()) {
             return "a node's disk is nearly full";
         }
         if (leader.gate().isCutOverdue()) {
             return "the trailing archive is over 5 s behind, since the cluster is overloaded or a shard has no leader";
         }
-        return leader.backlogMs() > PendingWrites.STALL_MS ? Answer.AT_CAPACITY : caps.reached(newSaga);
+        if (leader.backlogMs() > PendingWrites.STALL_MS) {
+            return Answer.AT_CAPACITY;
+        }
+        return memory.hasRoomFor(work) ? caps.reached(work) : "open payments fill the shard's share of memory";
     }
 }

@@ -31,6 +31,10 @@ public enum Work {
         this.horizonS = horizonS;
     }
 
+    public boolean startsSaga() {
+        return this == CHECKOUT || this == REFUND || this == PAYOUT || this == RUN;
+    }
+
     /** Whether a client asks for it, and its calls must be made once it has committed. Until then it is in a {@link HeldRoom}. */
     boolean holdsRoom() {
         return switch (this) {

@@ -4,10 +4,10 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.zip.CRC32C;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.route.Answer;
@@ -47,18 +47,16 @@ public final class BackupBarrier {
             return new Taken(in.number(), in.count(), in.fixed32());
         }
 
-        static Taken of(long historyEnd, byte[] image) {
-            CRC32C crc = new CRC32C();
-            crc.update(image);
-            return new Taken(historyEnd, image.length, (int) crc.getValue());
+        static Taken of(long historyEnd, Pieces image) {
+            return new Taken(historyEnd, image.size(), image.checksum());
         }
 
         public boolean describes(byte[] image) {
-            return equals(of(historyEnd, image));
+            return equals(of(historyEnd, Pieces.of(image)));
         }
     }
 
-    private record Kept(Taken taken, byte[] image, long untilMs) {}
+    private record Kept(Taken taken, Pieces image, long untilMs) {}
 
     private record Hold(long sinceMs, long untilMs) {}
 
@@ -106,7 +104,7 @@ public final class BackupBarrier {
             if (needsHold && !endHold(id)) {
                 return Answer.unavailable("a shard changed its leader or was slow while the backup began");
             }
-            byte[] image = leader.image();
+            Pieces image = leader.image();
             cut = new Kept(Taken.of(history.end(), image), image, loop.nowMs() + KEEP_UNREAD_MS);
             kept.put(id, cut);
             if (kept.size() > MAX_KEPT) {
@@ -129,14 +127,14 @@ public final class BackupBarrier {
 
     private Answer read(long id, int from) {
         Kept cut = kept.get(id);
-        if (cut == null || from > cut.image.length) {
+        if (cut == null || from > cut.image.size()) {
             return Answer.unavailable("the shard's leader no longer has this image");
         }
-        int length = Math.min(PIECE_BYTES, cut.image.length - from);
-        if (from + length == cut.image.length) {
+        byte[] piece = cut.image.copy(from, PIECE_BYTES);
+        if (from + piece.length == cut.image.size()) {
             kept.put(id, new Kept(cut.taken, cut.image, loop.nowMs() + KEEP_READ_MS));
         }
-        return ok(out -> out.raw(cut.image, from, length));
+        return ok(out -> out.raw(piece, 0, piece.length));
     }
 
     private static Answer ok(Encodable body) {

@@ -17,6 +17,7 @@ import pay.tessaly.cluster.route.View;
 import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.admission.GatewayBudget;
+import pay.tessaly.engine.admission.Work;
 import pay.tessaly.engine.gateway.Briefing;
 import pay.tessaly.engine.gateway.EarlyCaptures;
 import pay.tessaly.engine.gateway.Failovers;
@@ -53,7 +54,7 @@ import pay.tessaly.money.saga.Verdict;
 
 /** The leader of a checkout shard. It also empties the outbox, and times checkouts out. */
 public final class CheckoutLeader extends SagaLeader {
-    /** These two bound the shard's memory. */
+    /** It bounds what a new leader takes over. The shard's memory is bounded in bytes. */
     private static final int MAX_OPEN_CHECKOUTS = 100_000;
 
     private static final int MAX_OUTBOX_ENTRIES = 20_000;
@@ -128,14 +129,15 @@ public final class CheckoutLeader extends SagaLeader {
 
     @Override
     @Nullable
-    String capReached(boolean forNewSaga) {
-        if (orchestrator.outbox().size() > MAX_OUTBOX_ENTRIES) {
+    String capReached(Work work) {
+        // A cancel makes no entry.
+        if (work != Work.CANCEL && orchestrator.outbox().size() > MAX_OUTBOX_ENTRIES) {
             return "the ledger is behind";
         }
-        if (forNewSaga && isLedgerShortOfDisk()) {
+        if (work.startsSaga() && isLedgerShortOfDisk()) {
             return "a ledger node's disk is nearly full";
         }
-        return forNewSaga && orchestrator.openCheckoutCount() > MAX_OPEN_CHECKOUTS
+        return work == Work.CHECKOUT && orchestrator.openCheckoutCount() > MAX_OPEN_CHECKOUTS
                 ? "too many checkouts are open"
                 : null;
     }
@@ -321,7 +323,7 @@ public final class CheckoutLeader extends SagaLeader {
             expiry.beforeCapture(id);
             return admission.capture(checkout, budgetFor(checkout));
         }
-        return checkout.phase() == Checkout.Phase.HELD ? admission.cancel(budgetFor(checkout)) : null;
+        return checkout.phase() == Checkout.Phase.HELD ? admission.cancel(checkout, budgetFor(checkout)) : null;
     }
 
     /** A repeat gets through, and so does a cancel that leaves the hold in place. */
@@ -333,7 +335,7 @@ public final class CheckoutLeader extends SagaLeader {
             expiry.beforeCapture(id);
             return admission.captureLeg(checkout, budgetFor(checkout));
         }
-        return checkout.waitingLegs().size() == 1 ? admission.cancel(budgetFor(checkout)) : null;
+        return checkout.waitingLegs().size() == 1 ? admission.cancel(checkout, budgetFor(checkout)) : null;
     }
 
     @Override

@@ -9,7 +9,9 @@ import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.LostCommits;
+import pay.tessaly.engine.admission.MemoryRoom;
 import pay.tessaly.engine.admission.ShardAdmission;
+import pay.tessaly.engine.admission.Work;
 import pay.tessaly.engine.backup.BackupBarrier;
 import pay.tessaly.engine.backup.BackupHold;
 import pay.tessaly.engine.gateway.Briefing;
@@ -49,6 +51,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
     final BackupBarrier barrier;
     private final SagaStateMachine sagas;
     final ShardAdmission admission;
+    final MemoryRoom memory;
     final OrderPlacement placement;
     final CallDispatcher dispatcher;
     final Calls calls;
@@ -74,7 +77,8 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
                 leader,
                 context.history(),
                 context.shard().kind().equals(ShardKinds.CHECKOUT));
-        admission = new ShardAdmission(reactor.loop(), leader, this::capReached, sagas::level);
+        memory = new MemoryRoom(reactor.loop(), leader, sagas, context::heapOfAReplica);
+        admission = new ShardAdmission(reactor.loop(), leader, this::capReached, memory, sagas::level);
         placement = new OrderPlacement(context.gateways(), admission, reactor.loop());
         commits = context.meters().steps().commits(context.shard().kind());
         watches = new Watches(reactor.loop(), sagas, leader.gate());
@@ -137,7 +141,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
 
     /** Names the hard cap of this kind of shard that is reached, if one is. */
     @Nullable
-    String capReached(boolean forNewSaga) {
+    String capReached(Work work) {
         return null;
     }
 

@@ -22,6 +22,10 @@ public record ShardContext(
         ShardFeed feed,
         KeyAges keyAges,
         AtomicInteger lastAnswers) {
+    long heapOfAReplica() {
+        return reactor.view().heaps().leastFor(reactor.view().newest().shard(shard.id()));
+    }
+
     public Meters meters() {
         return gateways.meters();
     }

@@ -1,6 +1,7 @@
 package pay.tessaly.engine.part;
 
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.statemachine.Continuity;
 import pay.tessaly.cluster.statemachine.Gate;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -115,7 +116,7 @@ public final class Stint implements Leader {
     }
 
     @Override
-    public byte[] image() {
+    public Pieces image() {
         return leader.image();
     }
 }

@@ -16,6 +16,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.host.Slices;
 import pay.tessaly.cluster.statemachine.Continuity;
 import pay.tessaly.cluster.statemachine.Gate;
@@ -124,8 +125,8 @@ class GatewaySchedulerTest {
         }
 
         @Override
-        public byte[] image() {
-            return new byte[0];
+        public Pieces image() {
+            return Pieces.EMPTY;
         }
     }
 

@@ -359,6 +359,16 @@ public final class Orchestrator implements SagaStateMachine, Part {
         return checkouts.openCount();
     }
 
+    @Override
+    public long mostBytesOfCheckouts() {
+        return checkouts.mostBytes();
+    }
+
+    @Override
+    public long mostBytesOfTransfers() {
+        return refunds.mostBytes();
+    }
+
     public Collection<Refund> openRefunds() {
         return refunds.open();
     }

@@ -2,6 +2,7 @@ package pay.tessaly.money.checkout;
 
 import static java.util.Objects.requireNonNullElse;
 
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -94,7 +95,6 @@ public final class Order implements Encodable {
     // Each is made when it is first needed.
     private long @Nullable [] index;
     private @Nullable String currency;
-    private @Nullable List<Leg> legs;
     private @Nullable List<PaymentMethod> paymentMethods;
 
     public Order(
@@ -310,7 +310,7 @@ public final class Order implements Encodable {
     private Map<String, @Nullable Deferral> deferralsBySeller() {
         Map<String, @Nullable Deferral> bySeller = new HashMap<>();
         for (int leg = 0; leg < legCount; leg++) {
-            bySeller.put(legs().get(leg).seller, deferral(leg));
+            bySeller.put(seller(leg).toString(), deferral(leg));
         }
         return bySeller;
     }
@@ -434,12 +434,26 @@ public final class Order implements Encodable {
         return has(HAS_THREE_D_SECURE) ? ThreeDSecure.read(afterDeferrals()) : null;
     }
 
+    /** Each is decoded when it is asked for, and not kept: its objects take three times the memory of its bytes. */
     public List<Leg> legs() {
-        if (legs == null) {
-            legs = at(legsAt)
-                    .list(in -> new Leg(in.text(), Split.read(in), has(HAS_FUNDING) ? Funding.read(in) : Funding.NONE));
-        }
-        return legs;
+        return new AbstractList<>() {
+            @Override
+            public Leg get(int leg) {
+                Objects.checkIndex(leg, legCount);
+                return new Leg(seller(leg).toString(), split(leg), funding(leg));
+            }
+
+            @Override
+            public int size() {
+                return legCount;
+            }
+        };
+    }
+
+    private Decoder atFunding(int leg) {
+        Decoder in = at(word(leg, SELLER_AT)).skipText();
+        Split.skip(in);
+        return in;
     }
 
     public Text seller(int leg) {
@@ -451,11 +465,11 @@ public final class Order implements Encodable {
     }
 
     public Funding funding(int leg) {
-        return has(HAS_FUNDING) ? legs().get(leg).funding : Funding.NONE;
+        return has(HAS_FUNDING) ? Funding.read(atFunding(leg)) : Funding.NONE;
     }
 
     public long card(int leg) {
-        return has(HAS_FUNDING) ? legs().get(leg).card() : word(leg, AMOUNT);
+        return word(leg, AMOUNT) - (has(HAS_FUNDING) ? Funding.skip(atFunding(leg)) : 0);
     }
 
     /** Null if the leg is payable as soon as it is sold. */
@@ -470,7 +484,7 @@ public final class Order implements Encodable {
 
     /** A leg that its sources pay whole has no capture. */
     public boolean needsCard(int leg) {
-        return !has(HAS_FUNDING) || legs().get(leg).card() > 0;
+        return !has(HAS_FUNDING) || card(leg) > 0;
     }
 
     /** An order that doesn't has no gateway call at all, and its {@link #paymentMethod} may be empty. */
@@ -495,12 +509,12 @@ public final class Order implements Encodable {
     List<Integer> legsByName() {
         return IntStream.range(0, legCount)
                 .boxed()
-                .sorted(Comparator.comparing(leg -> legs().get(leg).seller()))
+                .sorted(Comparator.comparing(leg -> seller(leg).toString()))
                 .toList();
     }
 
     public long grossTotal() {
-        return legs().stream().mapToLong(leg -> leg.split.amount()).sum();
+        return IntStream.range(0, legCount).mapToLong(leg -> word(leg, AMOUNT)).sum();
     }
 
     /** What is authorized. */

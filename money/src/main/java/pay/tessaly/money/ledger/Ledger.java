@@ -501,6 +501,11 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
     }
 
     @Override
+    public long mostBytesOfTransfers() {
+        return payouts.mostBytes();
+    }
+
+    @Override
     public SpoiledKeys spoiledKeys() {
         return spoiledKeys;
     }

@@ -27,5 +27,13 @@ public interface SagaStateMachine {
 
     void forEachOpenSaga(Consumer<Saga> action);
 
+    /** See {@link Sagas#mostBytes}. */
+    default long mostBytesOfCheckouts() {
+        return 0;
+    }
+
+    /** The same for its refunds or payouts. */
+    long mostBytesOfTransfers();
+
     SpoiledKeys spoiledKeys();
 }

@@ -220,6 +220,7 @@ public final class Machine {
                         consent,
                         world.shape().logSegmentBytes(),
                         world.keyHashBits(),
+                        world.heapBytes(member.name()),
                         clusterSettings(),
                         build),
                 Client.ADMIN_KEY,

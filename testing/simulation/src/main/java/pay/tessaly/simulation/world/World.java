@@ -55,6 +55,7 @@ public final class World {
     private @Nullable GatewayProfile gatewayProfile;
     private int accounts;
     private int foundingGateways = 1;
+    private final Map<String, Long> heapBytes = new HashMap<>();
     private int keyHashBits = NodeConfig.KEY_HASH_BITS;
 
     public World(Timeline time, Shape shape) {
@@ -77,6 +78,15 @@ public final class World {
     /** Before the founding: the histories' keys share 32 hashes. */
     public void makeKeysCollide() {
         keyHashBits = 5;
+    }
+
+    /** From the node's next start on. */
+    public void setHeapBytes(String node, long bytes) {
+        heapBytes.put(node, bytes);
+    }
+
+    long heapBytes(String node) {
+        return heapBytes.getOrDefault(node, 2200L << 20);
     }
 
     int keyHashBits() {

@@ -1,0 +1,132 @@
+package pay.tessaly.simulation.admission;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.simulation.check.Footprint;
+import pay.tessaly.simulation.scale.Outages;
+import pay.tessaly.simulation.scale.Rest;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Scenario;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.Violation;
+import pay.tessaly.simulation.world.World;
+
+/**
+ * The ledger is down while the largest orders come, and then a burst of captures. A follower of the checkout shard has a small heap, so
+ * its leader must know better than its own. What the shard takes on must fit that heap, with all its entries.
+ */
+public final class FullHeap implements Scenario {
+    private static final long SMALL_HEAP_BYTES = 32 << 20;
+    private static final int ORDERS = 200;
+    private static final int HOLDS = 60;
+
+    private final World world;
+    private final Timeline time;
+    private final Shop shop;
+
+    public FullHeap(World world) {
+        this.world = world;
+        time = world.time();
+        shop = new Shop(world);
+        List<Machine> ledger = Outages.separateLedger(world).subList(0, 2);
+        Machine small = restartWithSmallHeap();
+        String hold = largestOrder("\"capture\": \"manual\",");
+        shop.runJob(HOLDS, i -> new Shop.Call("PUT", "/v1/checkouts/h" + i + "?wait=5", hold));
+        time.passMs(5000);
+
+        ledger.forEach(Machine::kill);
+        time.passMs(5000);
+        List<String> taken = send(ORDERS, 50, i -> order("a" + i));
+        int orders = taken.size();
+        taken.addAll(send(HOLDS - 1, 0, i -> new Shop.Call("POST", "/v1/checkouts/h" + i + "/capture", "")));
+        Violation.unless(orders >= 50 && taken.size() > orders, "only %s were taken", taken);
+        String last = "/v1/checkouts/h" + (HOLDS - 1);
+        Violation.unless(
+                !send(1, 0, _ -> new Shop.Call("POST", last + "/cancel", "")).isEmpty(), "a cancel was refused");
+
+        small.kill();
+        small.start();
+        time.passMs(20_000);
+        long bytes = bytesOfSagas();
+        time.count("kB of open checkouts", bytes / 1000);
+        Violation.unless(
+                bytes > SMALL_HEAP_BYTES / 8 && bytes < SMALL_HEAP_BYTES / 3,
+                "%s open checkouts take %s bytes of a heap of %s",
+                taken.size(),
+                bytes,
+                SMALL_HEAP_BYTES);
+
+        ledger.forEach(Machine::start);
+        time.passMs(60_000);
+        shop.expectAll(taken.size(), i -> taken.get(i).replace("/capture", ""), "completed");
+        ledger.forEach(Machine::kill);
+        int again = send(ORDERS, 50, i -> order("b" + i)).size();
+        Violation.unless(
+                again == orders, "the shard took %s orders at first, and %s once it was empty again", orders, again);
+        ledger.forEach(Machine::start);
+    }
+
+    private Shard checkoutShard() {
+        return world.placement().orElseThrow().shards(ShardKinds.CHECKOUT).getFirst();
+    }
+
+    private Machine restartWithSmallHeap() {
+        Shard shard = checkoutShard();
+        Machine small = world.machine(shard.node(shard.succession().getLast()));
+        small.kill();
+        world.setHeapBytes(small.name(), SMALL_HEAP_BYTES);
+        small.start();
+        time.passMs(5000);
+        Rest.await(world);
+        return small;
+    }
+
+    private static Shop.Call order(String id) {
+        return new Shop.Call("PUT", "/v1/checkouts/" + id, largestOrder(""));
+    }
+
+    private static String largestOrder(String more) {
+        String funding = IntStream.range(0, 10)
+                .mapToObj(source -> "{\"source\": \"%064d\", \"amount\": 10}".formatted(source))
+                .collect(Collectors.joining(","));
+        return Shop.order(0, 50, more).replace("1000}", "1000, \"funding\": [" + funding + "]}");
+    }
+
+    /** Sends each call once, and gives the targets of those that were taken. */
+    private List<String> send(int count, long gapMs, IntFunction<Shop.Call> calls) {
+        List<String> taken = new ArrayList<>();
+        List<Machine> up = world.machines().stream().filter(Machine::isUp).toList();
+        for (int number = 0; number < count; number++) {
+            Shop.Call call = calls.apply(number);
+            time.afterMs(
+                    number * gapMs,
+                    () -> world.client().call(time.any(up), call.method(), call.target(), call.json(), reply -> {
+                        if (reply.isSuccess()) {
+                            taken.add(call.target());
+                        }
+                    }));
+        }
+        time.passMs(count * gapMs + 10_000);
+        return taken;
+    }
+
+    /** Only a leader's state can be reached from its node, since the simulation wraps the state machines. */
+    private long bytesOfSagas() {
+        int shard = checkoutShard().id();
+        Footprint footprint = Footprint.of(world.machines().stream()
+                .filter(machine -> machine.leads(shard))
+                .map(Machine::node)
+                .toList());
+        return footprint.bytesByOwner().keySet().stream()
+                .filter(
+                        owner -> owner.matches(
+                                "(Sagas|Packed(Map|Block)|Checkout|CheckoutSteps|Order|Steps|Text|Funding|Share|Leg|EntryQueue)\\..*"))
+                .mapToLong(footprint::bytesOf)
+                .sum();
+    }
+}
