@@ -98,13 +98,16 @@ final class EarlierClusters {
                     + String.join(", ", done.inStore.resultNow()));
         }
         List<String> silent = new ArrayList<>();
+        List<String> tooLong = new ArrayList<>();
         for (int place = 0; place < done.atGateways.size(); place++) {
             EarlierPayments.Finding found = done.atGateways.get(place).resultNow();
             String url = links.flags().urls().get(place).toString();
             if (!found.cluster().isEmpty()) {
                 signs.add("the account at " + url + " has payments of the cluster " + found.cluster());
-            } else if (!found.isWhole()) {
+            } else if (found.reach() == EarlierPayments.Reach.UNREADABLE) {
                 silent.add(url);
+            } else if (found.reach() == EarlierPayments.Reach.ENDS) {
+                tooLong.add(url);
             }
         }
         if (!signs.isEmpty()) {
@@ -115,14 +118,25 @@ final class EarlierClusters {
                             + ". If that cluster was lost, bring it back with `tpay restore`, since a new one would charge each"
                             + " repeated order again. If none of its orders can come again, add --ignore-earlier-cluster to init");
         }
-        return silent.isEmpty()
+        if (!silent.isEmpty()) {
+            return unsearched(
+                    silent,
+                    "can't be searched for an earlier cluster. Check the gateway with `tpay check-gateway`, and repeat init");
+        }
+        return tooLong.isEmpty()
                 ? null
-                : new Problem(
-                        422,
-                        "unreadable_feed",
-                        "nothing was founded, since the settlement feed at " + String.join(", ", silent)
-                                + " can't be searched for an earlier cluster. Check the gateway with `tpay check-gateway`, and repeat"
-                                + " init. If no cluster has ever used its account, add --ignore-earlier-cluster");
+                : unsearched(
+                        tooLong,
+                        "has " + EarlierPayments.ROWS_AT_EACH_END + " rows or more, which is too many to rule out an"
+                                + " earlier cluster. Those that were searched show none");
+    }
+
+    private static Problem unsearched(List<String> urls, String why) {
+        return new Problem(
+                422,
+                "unreadable_feed",
+                "nothing was founded, since the settlement feed at " + String.join(", ", urls) + ' ' + why
+                        + ". If no cluster has ever used its account, add --ignore-earlier-cluster");
     }
 
     private Search start(String storeUrl) {

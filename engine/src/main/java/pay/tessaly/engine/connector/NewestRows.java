@@ -5,10 +5,12 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import pay.tessaly.engine.connector.TransactionLog.Dated;
+import pay.tessaly.engine.gateway.EarlierPayments;
 
 /** The rows of a provider's latest transactions, newest first. It lists no more pages than its readers need. */
 final class NewestRows {
-    static final int MAX_ROWS = 10_000;
+    /** A search that gets this many knows that there may be more. */
+    static final int MAX_ROWS = EarlierPayments.ROWS_AT_EACH_END;
 
     private final List<Dated> rows = new ArrayList<>();
     private String cursor = "";

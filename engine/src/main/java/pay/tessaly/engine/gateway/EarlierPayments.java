@@ -10,10 +10,10 @@ import pay.tessaly.money.reconcile.Movement;
 
 /**
  * Looks for any cluster's payment in a gateway's settlement feed. A feed may have billions of rows, so it reads only the first and
- * the last {@link #ROWS_AT_EACH_END}. A cluster that was lost wrote the last ones.
+ * the last {@link #ROWS_AT_EACH_END}. A cluster that was lost most likely wrote the last ones, but only a shorter feed rules one out.
  */
 public final class EarlierPayments {
-    static final int ROWS_AT_EACH_END = 10_000;
+    public static final int ROWS_AT_EACH_END = 10_000;
 
     private static final int PAGE_ROWS = 1000;
     private static final long MAX_ROWS = 1L << 40;
@@ -22,17 +22,24 @@ public final class EarlierPayments {
     /** For one page, with its repeats. */
     private static final long PATIENCE_MS = 15_000;
 
-    /**
-     * @param cluster the name in the payment that was found, or empty
-     * @param isWhole false if the feed, or the reference of one of its rows, couldn't be read
-     */
-    public record Finding(String cluster, boolean isWhole) {}
+    /** How much of a feed was searched. */
+    public enum Reach {
+        WHOLE,
+        /** It is too long for more. */
+        ENDS,
+        /** The feed, or the reference of one of its rows, couldn't be read. */
+        UNREADABLE
+    }
+
+    /** @param cluster the name in the payment that was found, or empty */
+    public record Finding(String cluster, Reach reach) {}
 
     private final Settlements feed;
     private final Loop loop;
     private final CompletableFuture<Finding> finding = new CompletableFuture<>();
     private int pagesRead;
     private boolean hasUnreadRow;
+    private Reach reach = Reach.WHOLE;
 
     private EarlierPayments(Settlements feed, Loop loop) {
         this.feed = feed;
@@ -42,7 +49,10 @@ public final class EarlierPayments {
     /** It must be called on the feed's loop, and answers there. */
     public static CompletableFuture<Finding> in(Settlements feed, Loop loop) {
         var search = new EarlierPayments(feed, loop);
-        search.scan(0, ROWS_AT_EACH_END, () -> search.findEnd(ROWS_AT_EACH_END, MAX_ROWS));
+        search.scan(0, ROWS_AT_EACH_END, () -> {
+            search.reach = Reach.ENDS;
+            search.findEnd(ROWS_AT_EACH_END, MAX_ROWS);
+        });
         return search.finding;
     }
 
@@ -71,7 +81,7 @@ public final class EarlierPayments {
     }
 
     private void findNone() {
-        finding.complete(new Finding("", !hasUnreadRow));
+        finding.complete(new Finding("", hasUnreadRow ? Reach.UNREADABLE : reach));
     }
 
     /** @param then is given the number of rows, unless one of them is a cluster's */
@@ -79,7 +89,7 @@ public final class EarlierPayments {
         int before = pagesRead;
         loop.schedule(PATIENCE_MS, () -> {
             if (pagesRead == before) {
-                finding.complete(new Finding("", false));
+                finding.complete(new Finding("", Reach.UNREADABLE));
             }
         });
         tryToRead(before, afterSeq, limit, then);
@@ -113,7 +123,7 @@ public final class EarlierPayments {
                 hasUnreadRow |= hidesReference(row);
                 String cluster = References.clusterOf(row.reference());
                 if (!cluster.isEmpty()) {
-                    finding.complete(new Finding(cluster, true));
+                    finding.complete(new Finding(cluster, reach));
                 }
             }
         } catch (Settlements.Unfinished | MalformedException _) {

@@ -67,13 +67,24 @@ class EarlierClusterTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"2500, 2500, 409", "5000000, 9999, 409", "5000000, 4990500, 409", "20000, 20000, 409", "5000000, 0, 200"
-    })
+    @CsvSource({"2500, 2500, 409", "5000000, 9999, 409", "5000000, 4990500, 409", "20000, 20000, 409", "9999, 0, 200"})
     void itsPaymentIsFoundAtEitherEndOfOthersRows(long rows, long its, int status) {
         world.gateway().intercept(request -> isFeed(request) ? page(request, rows, its) : null);
         startEmpty();
 
         assertThat(init("").status()).isEqualTo(status);
+    }
+
+    /** A connector lists no more than the first of these. */
+    @ParameterizedTest
+    @CsvSource({"10000, 0", "5000000, 2500000"})
+    void aFeedThatIsTooLongToSearchNeedsTheOperatorsWord(long rows, long its) {
+        world.gateway().intercept(request -> isFeed(request) ? page(request, rows, its) : null);
+        startEmpty();
+        Reply refusal = init("");
+        assertThat(refusal.text("code")).isEqualTo("unreadable_feed");
+        assertThat(refusal.text("detail")).contains("10000 rows", "--ignore-earlier-cluster");
+        assertThat(world.placement()).isEmpty();
     }
 
     @ParameterizedTest
