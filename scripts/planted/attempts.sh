@@ -5,4 +5,4 @@
 plant second-tab-accepted attempts:1 checkout/PaymentAttempts 'Verdict.OK : Verdict.ID_REUSED' 'Verdict.OK : Verdict.OK'
 plant attempts-share-a-key attempts:1 checkout/PaymentAttempts 'number == 1 ? "" : Integer.toString(number)' '""'
 plant wait-never-ends attempts:1 leader/CheckoutExpiry 'if (!mustWait.test(idle.key())) {' 'if (false) {'
-plant lost-attempt-ignored restored-attempts:1 recovery/LostAttempts 'next.isEmpty()' true
+plant lost-attempt-ignored restored-attempts:1 recovery/LostAttempts 'holds.isEmpty()' true

@@ -156,13 +156,9 @@ public final class StripeConnector implements Connector {
                     switch (ref.kind()) {
                         case AUTHORIZATION -> intents.showHold(intent, hold -> add.accept(List.of(hold)));
                         case CAPTURE -> add.accept(intent.isCaptured() ? List.of(intent.capture()) : List.of());
-                        // Among several intents, nothing tells which void canceled which. The node then repeats its
-                        // own, which is harmless.
                         case VOID ->
                             add.accept(
-                                    all.size() == 1
-                                                    && intent.isReleased()
-                                                    && ref.part().isEmpty()
+                                    showsOrdersVoid(intent, all) && ref.part().isEmpty()
                                             ? List.of(intent.voided(reference, Map.of()))
                                             : List.of());
                         default -> refundsOf(api, intent, add);
@@ -171,6 +167,11 @@ public final class StripeConnector implements Connector {
                 Fanout.inTurn(all.iterator(), show, answer);
             });
         }
+    }
+
+    /** Nothing tells which void canceled an intent. While another has a hold or was captured, this one may have been only a spare. */
+    private static boolean showsOrdersVoid(Intent intent, List<Intent> all) {
+        return intent.isReleased() && all.stream().noneMatch(each -> each.is("requires_capture") || each.isCaptured());
     }
 
     private static void refundsOf(Api api, Intent intent, Consumer<List<Operation>> then) {

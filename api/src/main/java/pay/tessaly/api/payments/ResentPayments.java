@@ -6,6 +6,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.base.Decoder;
@@ -30,6 +31,7 @@ import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.FullRefund;
 import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.checkout.PaymentAttempts;
 import pay.tessaly.money.checkout.RefundTerms;
 import pay.tessaly.money.checkout.RestorationCommand;
 import pay.tessaly.money.checkout.Trace;
@@ -74,7 +76,7 @@ public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rule
         Order order = submit.order();
         Runnable asNew = () -> exchange.write(shard, submit, then);
         GatewayRoster roster = GatewayRoster.of(exchange.placement());
-        var authorization = new OperationRef(OperationRef.Kind.AUTHORIZATION, submit.id(), "", 1);
+        var authorization = PaymentAttempts.authorizationOf(submit.id(), 1);
         Runnable asResent = () -> {
             var resent = new RestorationCommand.Resubmit(submit.id(), order, submit.origin());
             exchange.requireLevel(resent.since());
@@ -92,8 +94,46 @@ public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rule
                         hold -> hold.isHoldFor(order)
                                 && !(hold.reason().isEmpty() && isOfThisEra(exchange))
                                 && order.rankOf(roster.placeOf(hold.gateway(), submit.id()), roster.founded()) >= 0,
-                        ifUntraced,
+                        () -> searchLaterAttempts(exchange, submit, ifUntraced, asResent),
                         _ -> asResent.run()));
+    }
+
+    private void searchLaterAttempts(
+            Exchange exchange, CheckoutCommand.Submit submit, Runnable ifUntraced, Runnable ifShown) {
+        Order order = submit.order();
+        List<GatewayOperation> shown = new ArrayList<>();
+        Fanout.forEach(
+                signsOfLaterAttempts(gateways.apply(exchange.reactor()), submit),
+                (ref, done) -> searchAll(exchange, ref, found -> {
+                    shown.addAll(found);
+                    done.run();
+                }),
+                () -> {
+                    if (shown.isEmpty()) {
+                        ifUntraced.run();
+                    } else if (shown.stream().anyMatch(each -> each.isFor(order.cardTotal(), order.currency()))) {
+                        ifShown.run();
+                    } else {
+                        throw Problem.of(Verdict.ID_REUSED);
+                    }
+                });
+    }
+
+    /**
+     * Without bounds, the search may never show the decline that another card has followed. An order that captures by itself matters only once
+     * it has, and all its attempts share the capture's reference. That spares each new order eight searches.
+     */
+    private static List<OperationRef> signsOfLaterAttempts(Gateways all, CheckoutCommand.Submit submit) {
+        Order order = submit.order();
+        if (!order.allowsAttempts() || all.weakestProfile().promisesBounds()) {
+            return List.of();
+        }
+        if (!order.manualCapture() && IntStream.range(0, all.roster().count()).allMatch(all::allowsOneCaptureOnly)) {
+            return List.of(new OperationRef(OperationRef.Kind.CAPTURE, submit.id(), "", 1));
+        }
+        return IntStream.rangeClosed(2, PaymentAttempts.MAX)
+                .mapToObj(number -> PaymentAttempts.authorizationOf(submit.id(), number))
+                .toList();
     }
 
     @Override

@@ -72,7 +72,7 @@ public interface Connector {
 
     void read(Errand errand, String id, Consumer<Operation> then);
 
-    /** Gives the operations that have the reference, oldest first. */
+    /** Gives the operations that have the reference, oldest first. It may leave out voids, and authorizations that have reserved nothing. */
     void search(Errand errand, String reference, Consumer<List<Operation>> then);
 
     /** @param after empty for the first page */

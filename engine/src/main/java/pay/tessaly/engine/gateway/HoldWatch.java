@@ -114,7 +114,8 @@ final class HoldWatch {
                     if (askedMs < endMs) {
                         dueMs = Math.min(endMs, sinceMs + 3 * watchedMs);
                     } else if (watchedMs >= LONGEST_WATCH_MS
-                            || (proof.vouchedMs() >= endMs && (answer.isOperation() || hasNoHoldHere))) {
+                            || (proof.vouchedMs() >= endMs
+                                    && (answer.isOperation() || hasNoHoldHere || !own.hasSucceeded()))) {
                         state = State.OVER;
                     }
                 }));

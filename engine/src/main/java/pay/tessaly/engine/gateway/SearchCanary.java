@@ -84,8 +84,15 @@ final class SearchCanary {
         return nowMs >= nextSampleMs;
     }
 
-    /** @param madeAfterMs {@link ShardFeed#NEVER} if that isn't known */
+    /**
+     * Without bounds, a search may never show a void, and a proof that awaited one would never end.
+     *
+     * @param madeAfterMs {@link ShardFeed#NEVER} if that isn't known
+     */
     void add(OperationRef succeeded, long madeAfterMs, long nowMs) {
+        if (succeeded.kind() == OperationRef.Kind.VOID && !gateway.profile().promisesBounds()) {
+            return;
+        }
         nextSampleMs = nowMs + SAMPLE_EVERY_MS;
         feedDueMs = nowMs + IDLE_MS;
         keep(new Sample(List.of(new Known(succeeded, "")), true, madeAfterMs, nowMs), seenMade);

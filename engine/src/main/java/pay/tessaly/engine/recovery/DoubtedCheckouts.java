@@ -251,10 +251,7 @@ final class DoubtedCheckouts {
             String id = unread.remove();
             if (findUnfinished(id) instanceof Checkout checkout && doubts(checkout)) {
                 reads++;
-                new LostAttempts(searches, leader).search(checkout, () -> readRecord(checkout), () -> {
-                    reads--;
-                    leader.later(NEXT_ATTEMPT_MS, () -> unread.add(id));
-                });
+                readRecord(checkout);
             }
         }
     }
@@ -266,11 +263,21 @@ final class DoubtedCheckouts {
                         GatewayAccounts.of(reactor.view().newest()),
                         searches,
                         this::unknownRows)
-                .start(ownRows(checkout).stream().map(Row::ref).toList(), record -> {
-                    reads--;
-                    commit(checkout, record);
-                    readSome();
-                });
+                .start(ownRows(checkout).stream().map(Row::ref).toList(), record -> commitIfLast(checkout, record));
+    }
+
+    private void commitIfLast(Checkout checkout, RecordSearch record) {
+        new LostAttempts(searches, leader, checkout, record)
+                .search(
+                        () -> {
+                            reads--;
+                            commit(checkout, record);
+                            readSome();
+                        },
+                        () -> {
+                            reads--;
+                            leader.later(NEXT_ATTEMPT_MS, () -> unread.add(checkout.key()));
+                        });
     }
 
     /**

@@ -169,6 +169,27 @@ final class RecordSearch {
                 .anyMatch(each -> each.id().equals(operation));
     }
 
+    /** Those of its latest attempt at every gateway, whatever their terms. */
+    List<GatewayOperation> authorizations() {
+        return found.getOrDefault(authorization(), List.of());
+    }
+
+    boolean hasCapture() {
+        return holds().anyMatch(hold -> hasChild(hold, Kind.CAPTURE));
+    }
+
+    /** The holds that its captures name, and that neither the checkout nor the search for its latest attempt has. */
+    List<String> missingHolds() {
+        return found.entrySet().stream()
+                .filter(each -> each.getKey().kind() == Kind.CAPTURE)
+                .flatMap(each -> each.getValue().stream())
+                .map(GatewayOperation::parent)
+                .filter(hold -> !hold.equals(knownHold()) && !shows(authorization(), hold))
+                .distinct()
+                .sorted()
+                .toList();
+    }
+
     /** That of a hold which it went on with, or else the last that it failed over to. */
     private int ownPlace() {
         int saved = roster.placeOf(checkout.gateway(), checkout.key());
@@ -194,7 +215,7 @@ final class RecordSearch {
 
     /** The command that must come before its traces are applied, unless all is at the gateway that the checkout names. */
     Optional<RestorationCommand> relocation() {
-        GatewaySet others = found.getOrDefault(authorization(), List.of()).stream()
+        GatewaySet others = authorizations().stream()
                 .map(this::placeOf)
                 .filter(each -> each != place)
                 .reduce(GatewaySet.NONE, GatewaySet::with, GatewaySet::with);

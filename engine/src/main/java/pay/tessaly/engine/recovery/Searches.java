@@ -74,7 +74,7 @@ final class Searches {
         find(ref, List::of, isWanted, then);
     }
 
-    /** @param rows the ids of rows with its reference that are open breaks */
+    /** @param rows the ids of operations that exist and may have its reference, such as rows that are open breaks */
     void find(OperationRef ref, Supplier<List<String>> rows, BooleanSupplier isWanted, Consumer<Result> then) {
         add(new Search(ref, rows, isWanted, then, FIRST_PAUSE_MS));
     }
@@ -94,6 +94,11 @@ final class Searches {
                 send(search);
             }
         }
+    }
+
+    /** Without bounds, a search may never show an authorization that reserved nothing. */
+    boolean showEveryDecline() {
+        return all.weakestProfile().promisesBounds();
     }
 
     private EveryGateway gateways() {

@@ -21,7 +21,8 @@ import pay.tessaly.money.saga.Verdict;
  *   <li>Each attempt has its own reference at the gateway, so an answer about an earlier one settles nothing. A hold that an earlier
  *       one turns out to have made is spare, and is voided.
  *   <li>Such an order never {@link Checkout#mayCaptureEarly captures early}, so only the hold that has committed is captured.
- *   <li>Only a decline that the gateway has on record begins a wait. A restore therefore finds the attempts one after the other.
+ *   <li>Only a decline that the gateway has on record begins a wait. A restore therefore finds the attempts one after the other,
+ *       if the search shows every decline.
  * </ol>
  *
  * @param declined all but the latest, from the order's own
@@ -59,6 +60,11 @@ public record PaymentAttempts(List<Declined> declined, Tender latest) implements
     /** The {@link OperationRef#part} of an attempt's authorization. */
     public static String partOf(int number) {
         return number == 1 ? "" : Integer.toString(number);
+    }
+
+    /** An attempt's authorization, under its first key. */
+    public static OperationRef authorizationOf(String checkout, int number) {
+        return new OperationRef(OperationRef.Kind.AUTHORIZATION, checkout, partOf(number), 1);
     }
 
     /** Whether the authorization's decline, which has just come, leaves the checkout waiting. */

@@ -54,6 +54,11 @@ final class Shop {
         return new Shop(3, 1, 2, DAY_MS, FeatureLevel.LATEST, World::addGateway);
     }
 
+    static Shop atStripe() {
+        return new Shop(
+                3, 1, 2, DAY_MS, FeatureLevel.LATEST, world -> world.gateway().playStripe());
+    }
+
     static Shop withKeysKeptFor(long keyTtlMs) {
         return new Shop(3, 1, 2, keyTtlMs, FeatureLevel.LATEST, _ -> {});
     }
