@@ -33,6 +33,8 @@ import tools.jackson.databind.JsonNode;
  * Threads may share it. An interrupted write has an unknown outcome.
  */
 public final class Connection implements AutoCloseable {
+    static final String RESUME = "/resume";
+
     /** Shorter than an attempt's timeout, so that a node which can't be reached is known to have got nothing. */
     private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
 
@@ -117,11 +119,12 @@ public final class Connection implements AutoCloseable {
                 wait,
                 "",
                 answer -> wait.isOverAt(answer.path("status").asString(""))
-                        || (method.equals("PUT") && needsShopper(answer)));
+                        || (method.equals("PUT") && (answer.has("action") || needsCard(answer)))
+                        || (action.equals(RESUME) && needsCard(answer)));
     }
 
-    private static boolean needsShopper(JsonNode answer) {
-        return answer.has("action") || answer.path("status").asString("").equals("requires_payment_method");
+    private static boolean needsCard(JsonNode answer) {
+        return answer.path("status").asString("").equals("requires_payment_method");
     }
 
     /**
@@ -167,8 +170,15 @@ public final class Connection implements AutoCloseable {
                     && (latest.has("three_d_secure") || latest.has("retry_until"))
                     && latest.path("status").asString("").equals("pending");
             String query = mayBeChallenged ? Wait.queryUntilAction(hold) : wait.query(hold) + subject;
+            // No read waits past a challenge and yet ends at its decline, and a resume is safe at any time.
+            boolean mayBeDeclined = action.equals(RESUME) && latest.has("retry_until") && latest.has("action");
             try {
-                latest = send("GET", path + query, "", hold, left.plus(retries.attemptTimeout()))
+                latest = send(
+                                mayBeDeclined ? method : "GET",
+                                path + (mayBeDeclined ? action : "") + query,
+                                "",
+                                hold,
+                                left.plus(retries.attemptTimeout()))
                         .json();
             } catch (TessalyException savedAllTheSame) {
                 break;

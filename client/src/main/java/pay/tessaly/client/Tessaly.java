@@ -54,9 +54,9 @@ public final class Tessaly implements AutoCloseable {
         return call("GET", Paths.checkout(id), "", "", wait, Checkout.class);
     }
 
-    /** For when the shopper is back from a {@link Checkout#action}. The gateway is asked at once how it went. */
+    /** For when the shopper is back from a {@link Checkout#action}. The gateway is asked at once how it went. The wait ends at a decline too. */
     public Checkout resumeCheckout(String id, Wait wait) throws TessalyException, InterruptedException {
-        return call("POST", Paths.checkout(id), "/resume", "", wait, Checkout.class);
+        return call("POST", Paths.checkout(id), Connection.RESUME, "", wait, Checkout.class);
     }
 
     /**

@@ -65,6 +65,19 @@ class TessalyTest {
     }
 
     @Test
+    void aResumeIsRepeatedUntilAnotherCardIsDue() throws Exception {
+        start(QUICK, reply(202, """
+                {"id": "c-1", "status": "requires_action", "version": 1, "shopper": "u-1", "currency": "USD", "legs": [],
+                 "retry_until": "2027-01-07T09:50:00.000Z",
+                 "action": {"type": "redirect", "url": "https://bank/", "expires_at": "2027-01-07T09:40:00.000Z"}}"""), checkout(202, "requires_payment_method"), checkout(200, "compensated"));
+
+        assertThat(client.resumeCheckout("c-1", Wait.untilFinal(Duration.ofSeconds(30)))
+                        .status())
+                .isEqualTo(Checkout.Status.REQUIRES_PAYMENT_METHOD);
+        assertThat(nodes.seen).hasSize(2).allMatch(seen -> seen.request().startsWith("POST /v1/checkouts/c-1/resume"));
+    }
+
+    @Test
     void aProxysPageIsNoAnswer() throws Exception {
         start(
                 QUICK,

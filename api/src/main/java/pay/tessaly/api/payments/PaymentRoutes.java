@@ -82,11 +82,7 @@ public final class PaymentRoutes {
                                 exchange -> signal(exchange, CheckoutCommand.Action.CAPTURE))
                         .judging("id")
                         .that(Trait.CHECKS_AMOUNT),
-                new Route(
-                                "POST",
-                                CHECKOUT + "/resume",
-                                Access.CHECKOUT,
-                                exchange -> tell(exchange, CheckoutCommand.Resume::new))
+                new Route("POST", CHECKOUT + "/resume", Access.CHECKOUT, PaymentRoutes::resume)
                         .judging("id")
                         .that(Trait.MOVES_NO_MONEY),
                 new Route("PUT", REFUND, Access.CHECKOUT, exchange -> askRefund(exchange, resent))
@@ -163,9 +159,18 @@ public final class PaymentRoutes {
                         () -> call.write(submit, resent)));
     }
 
+    private static void resume(Exchange exchange) {
+        SagaCall<Checkout> call = checkout(exchange);
+        call.stopAtDecline();
+        tell(exchange, call, CheckoutCommand.Resume::new);
+    }
+
     /** For a command that moves no money, and has only the checkout's id. */
     static void tell(Exchange exchange, Function<String, Command> command) {
-        SagaCall<Checkout> call = checkout(exchange);
+        tell(exchange, checkout(exchange), command);
+    }
+
+    private static void tell(Exchange exchange, SagaCall<Checkout> call, Function<String, Command> command) {
         CheckoutLimit.check(
                 exchange,
                 "",

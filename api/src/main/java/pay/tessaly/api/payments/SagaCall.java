@@ -13,6 +13,7 @@ import pay.tessaly.api.Problem;
 import pay.tessaly.api.Requesters;
 import pay.tessaly.api.RulesForNew;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
@@ -53,7 +54,9 @@ final class SagaCall<S extends Saga> {
     /** If the call is about one leg, its wait and its status code go by that. */
     private Query.@Nullable AwaitLeg leg;
 
-    private boolean stopsAtChallenge;
+    /** What ends the wait while a checkout isn't authorized, if not what the request names. */
+    private Query.@Nullable Until beforeAuthorized;
+
     private Runnable rulesIfUntraced = () -> {};
 
     /** Null until the wait begins. */
@@ -100,11 +103,18 @@ final class SagaCall<S extends Saga> {
 
     /** The shopper can't act until this call has answered, so its wait ends at a challenge, and at a decline that another card may follow. */
     void stopAtChallenge() {
-        stopsAtChallenge = true;
+        beforeAuthorized = Query.Until.ACTION;
+    }
+
+    /** The same for a shopper who is back from a challenge. */
+    void stopAtDecline() {
+        if (until != Query.Until.ACTION && exchange.placement().featureLevel().atLeast(FeatureLevel.V0_8)) {
+            beforeAuthorized = Query.Until.DECIDED;
+        }
     }
 
     private Query.Until until(S saga) {
-        return stopsAtChallenge && !Query.Until.AUTHORIZED.test(saga) ? Query.Until.ACTION : until;
+        return beforeAuthorized != null && !Query.Until.AUTHORIZED.test(saga) ? beforeAuthorized : until;
     }
 
     /** See {@link Exchange#admitAt}. */

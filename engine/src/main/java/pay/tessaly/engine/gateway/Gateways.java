@@ -10,8 +10,10 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.metrics.Meters;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.money.checkout.PaymentAttempts;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.GatewayNumber;
+import pay.tessaly.money.saga.GatewaySet;
 
 /** All the gateways, as one reactor sees them. They share nothing: each has its own queue, limit, timeouts and health. */
 public final class Gateways {
@@ -86,6 +88,17 @@ public final class Gateways {
 
     public GatewayScheduler of(Checkout checkout) {
         return of(checkout.gateway(), checkout.key());
+    }
+
+    /** For each of the checkout's payment attempts, the places of the gateways that it has been at. */
+    public List<GatewaySet> triedBy(Checkout checkout) {
+        List<GatewaySet> byAttempt = new ArrayList<>();
+        for (PaymentAttempts.Declined each : checkout.steps().declinedAttempts()) {
+            byAttempt.add(
+                    each.abandoned().with(of(each.gateway(), checkout.key()).place()));
+        }
+        byAttempt.add(checkout.abandoned().with(of(checkout).place()));
+        return byAttempt;
     }
 
     /** Only what all of them promise. For what a restore has lost, which may be at any. */

@@ -1,6 +1,5 @@
 package pay.tessaly.engine.gateway;
 
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -14,7 +13,6 @@ import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.LaterSearches;
 import pay.tessaly.money.checkout.Orchestrator;
-import pay.tessaly.money.checkout.PaymentAttempts;
 import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.saga.GatewaySet;
 import pay.tessaly.money.saga.OperationRef;
@@ -54,6 +52,9 @@ public final class SpareHolds {
         /** Until the checkout is first read. */
         long firstDueMs;
 
+        /** While another card may follow, the checkout is read again for that one's gateways, however long the others' pauses are. */
+        long nextAttemptDueMs = Long.MAX_VALUE;
+
         Watch(long sinceMs, long firstDueMs, List<String> releasedBefore) {
             this.sinceMs = sinceMs;
             this.firstDueMs = firstDueMs;
@@ -72,7 +73,7 @@ public final class SpareHolds {
             for (HoldWatch each : byPlace.values()) {
                 dueMs = each.state == HoldWatch.State.WATCHING ? Math.min(dueMs, each.dueMs) : dueMs;
             }
-            return dueMs == Long.MAX_VALUE ? firstDueMs : dueMs;
+            return dueMs == Long.MAX_VALUE ? firstDueMs : Math.min(dueMs, nextAttemptDueMs);
         }
     }
 
@@ -189,6 +190,8 @@ public final class SpareHolds {
             watch.firstDueMs = nowMs + HoldWatch.MIN_PAUSE_MS;
             return;
         }
+        boolean mayGoOn = checkout.order().allowsAttempts() && checkout.phase() == Checkout.Phase.AUTHORIZING;
+        watch.nextAttemptDueMs = mayGoOn ? nowMs + HoldWatch.MIN_PAUSE_MS : Long.MAX_VALUE;
         spotsOf(checkout).forEach(spot -> {
             int place = spot.place;
             GatewayScheduler gateway = dispatcher.gateways().at(place);
@@ -209,16 +212,7 @@ public final class SpareHolds {
     }
 
     private List<Spot> spotsOf(Checkout checkout) {
-        List<GatewaySet> byAttempt = new ArrayList<>();
-        for (PaymentAttempts.Declined each : checkout.steps().declinedAttempts()) {
-            byAttempt.add(each.abandoned()
-                    .with(dispatcher
-                            .gateways()
-                            .of(each.gateway(), checkout.key())
-                            .place()));
-        }
-        byAttempt.add(
-                checkout.abandoned().with(dispatcher.gateways().of(checkout).place()));
+        List<GatewaySet> byAttempt = dispatcher.gateways().triedBy(checkout);
         return IntStream.range(0, byAttempt.size())
                 .boxed()
                 .flatMap(index -> byAttempt.get(index).places().mapToObj(place -> new Spot(index + 1, place)))

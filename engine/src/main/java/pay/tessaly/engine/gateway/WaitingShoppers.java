@@ -59,21 +59,21 @@ public final class WaitingShoppers {
     private final CallDispatcher dispatcher;
     private final GatewayScheduler scheduler;
     private final Predicate<String> mustWait;
-    private final Set<String> due = new HashSet<>();
+    private final Set<Attempt> due = new HashSet<>();
 
     /** Of those, the ones that have no place in the gateway's queue yet, and since when. */
-    private final SequencedMap<String, Long> unqueued = new LinkedHashMap<>();
+    private final SequencedMap<Attempt, Long> unqueued = new LinkedHashMap<>();
 
     private int queued;
 
-    /** By checkout whose shopper is back, how many reads are left. */
-    private final Map<String, Integer> returned = new HashMap<>();
+    /** By attempt whose shopper is back, how many reads are left. */
+    private final Map<Attempt, Integer> returned = new HashMap<>();
 
-    /** The checkouts whose deadline has passed, until their last read is answered. */
-    private final Set<String> lastLooks = new HashSet<>();
+    /** The attempts whose deadline has passed, until their last read is answered. */
+    private final Set<Attempt> lastLooks = new HashSet<>();
 
     /** Of those, the ones whose read has failed. */
-    private final Set<String> unanswered = new HashSet<>();
+    private final Set<Attempt> unanswered = new HashSet<>();
 
     /** The captures that each will bring, by its id's hash: a collision only leaves one uncounted. */
     private final Int2IntMap crowd = new Int2IntOpenHashMap();
@@ -92,9 +92,16 @@ public final class WaitingShoppers {
 
     private boolean repeatsFail;
 
-    private record LastLook(String id, int failures, int useless, Runnable giveUp) {}
+    /** A read may be answered or repeated after its challenge has failed and the next card's has begun. It then says nothing of that one. */
+    private record Attempt(String id, int number) {
+        Attempt(Checkout checkout) {
+            this(checkout.key(), checkout.steps().attemptCount());
+        }
+    }
 
-    private record Wait(GatewayCall call, Challenge challenge) {}
+    private record LastLook(Attempt attempt, int failures, int useless, Runnable giveUp) {}
+
+    private record Wait(Attempt attempt, GatewayCall call, Challenge challenge) {}
 
     WaitingShoppers(
             Orchestrator orchestrator,
@@ -156,19 +163,20 @@ public final class WaitingShoppers {
     }
 
     /** Reads one that has fallen due but not expired, and parks it again if its shopper isn't done. Repeat it until then. */
-    public void lookAt(String id) {
+    public void lookAt(Checkout checkout) {
         long nowMs = dispatcher.loop().nowMs();
-        if (!mustWait.test(id) && due.add(id)) {
-            look(id, 0);
-        } else if (nowMs - unqueued.getOrDefault(id, nowMs) > MAX_WAIT_MS) {
-            unqueued.remove(id);
-            looked(id, false);
+        var attempt = new Attempt(checkout);
+        if (!mustWait.test(attempt.id) && due.add(attempt)) {
+            look(attempt, 0);
+        } else if (nowMs - unqueued.getOrDefault(attempt, nowMs) > MAX_WAIT_MS) {
+            unqueued.remove(attempt);
+            looked(attempt, false);
         }
     }
 
-    private void look(String id, int refusals) {
+    private void look(Attempt attempt, int refusals) {
         if (!budget().canReadCrowd()) {
-            unqueued.put(id, dispatcher.loop().nowMs());
+            unqueued.put(attempt, dispatcher.loop().nowMs());
             queueSome();
             return;
         }
@@ -176,16 +184,16 @@ public final class WaitingShoppers {
             if (!budget().canReadCrowd()) {
                 // The limit has turned out lower than it seemed when this read was queued.
                 budget().spend(Priority.SHOPPER_READ, -1);
-                look(id, refusals);
+                look(attempt, refusals);
                 return;
             }
-            read(id, answer -> {
+            read(attempt, answer -> {
                 if (answer instanceof GatewayResult.Throttled && refusals < MAX_REFUSED_LOOKS) {
                     long pauseMs =
                             RetrySchedule.pauseMs(refusals, dispatcher.loop().random());
-                    dispatcher.leader().later(pauseMs, () -> look(id, refusals + 1));
+                    dispatcher.leader().later(pauseMs, () -> look(attempt, refusals + 1));
                 } else {
-                    looked(id, isOver(answer));
+                    looked(attempt, isOver(answer));
                 }
             });
         });
@@ -193,27 +201,28 @@ public final class WaitingShoppers {
 
     private void queueSome() {
         while (queued < MAX_QUEUED && !unqueued.isEmpty()) {
-            String id = unqueued.pollFirstEntry().getKey();
+            Attempt attempt = unqueued.pollFirstEntry().getKey();
             queued++;
             enqueue(Priority.PAYOUT_POLL, () -> {
                 queued--;
-                read(id, answer -> looked(id, isOver(answer)));
+                read(attempt, answer -> looked(attempt, isOver(answer)));
                 queueSome();
             });
         }
     }
 
-    private void looked(String id, boolean over) {
-        due.remove(id);
+    private void looked(Attempt attempt, boolean over) {
+        due.remove(attempt);
         if (!over) {
-            dispatcher.leader().propose(new CheckoutCommand.Signal(id, CheckoutCommand.Action.LOOK_LATER));
+            dispatcher.leader().propose(new CheckoutCommand.Signal(attempt.id, CheckoutCommand.Action.LOOK_LATER));
         }
     }
 
     /** Reads one that has expired, and runs {@code giveUp} unless its shopper passed in time. Repeat it until either shows. */
-    public void lookLast(String id, Runnable giveUp) {
-        if (!mustWait.test(id) && lastLooks.add(id)) {
-            queueLast(new LastLook(id, 0, 0, giveUp));
+    public void lookLast(Checkout checkout, Runnable giveUp) {
+        var attempt = new Attempt(checkout);
+        if (!mustWait.test(attempt.id) && lastLooks.add(attempt)) {
+            queueLast(new LastLook(attempt, 0, 0, giveUp));
         }
     }
 
@@ -237,26 +246,26 @@ public final class WaitingShoppers {
             queuedLastLooks++;
             enqueue(Priority.SHOPPER_READ, () -> {
                 queuedLastLooks--;
-                read(look.id, answer -> lookedLast(look, answer));
+                read(look.attempt, answer -> lookedLast(look, answer));
                 queueSomeLast();
             });
         }
     }
 
     private void lookedLast(LastLook look, @Nullable GatewayResult answer) {
-        Wait wait = waitOf(look.id);
-        if (unanswered.remove(look.id) && answer != null) {
+        Wait wait = waitOf(look.attempt);
+        if (unanswered.remove(look.attempt) && answer != null) {
             repeatsFail = !answer.isOperation();
         }
         if (answer == null || wait == null || passedInTime(wait, answer)) {
-            lastLooks.remove(look.id);
+            lastLooks.remove(look.attempt);
         } else if (answer.isOperation() || look.useless >= MAX_USELESS_LAST_LOOKS) {
-            lastLooks.remove(look.id);
+            lastLooks.remove(look.attempt);
             look.giveUp.run();
         } else {
-            unanswered.add(look.id);
-            var next =
-                    new LastLook(look.id, look.failures + 1, look.useless + (answer.isAnswer() ? 1 : 0), look.giveUp);
+            unanswered.add(look.attempt);
+            var next = new LastLook(
+                    look.attempt, look.failures + 1, look.useless + (answer.isAnswer() ? 1 : 0), look.giveUp);
             long pauseMs =
                     RetrySchedule.pauseMs(look.failures + 2, dispatcher.loop().random());
             dispatcher.leader().later(pauseMs, () -> queueLast(next));
@@ -265,21 +274,22 @@ public final class WaitingShoppers {
 
     /** A few reads follow, since one may be lost, or be ahead of the gateway's own news. */
     void shopperReturned(String id) {
-        if (waitOf(id) != null && !mustWait.test(id) && returned.put(id, READS_FOR_A_RETURN) == null) {
-            readForReturn(id);
+        Wait wait = waitOf(id);
+        if (wait != null && !mustWait.test(id) && returned.put(wait.attempt, READS_FOR_A_RETURN) == null) {
+            readForReturn(wait.attempt);
         }
     }
 
-    private void readForReturn(String id) {
-        returned.merge(id, -1, Integer::sum);
-        Runnable send = () -> read(id, answer -> {
-            int left = returned.getOrDefault(id, 0);
+    private void readForReturn(Attempt attempt) {
+        returned.merge(attempt, -1, Integer::sum);
+        Runnable send = () -> read(attempt, answer -> {
+            int left = returned.getOrDefault(attempt, 0);
             if (isOver(answer) || left == 0) {
-                returned.remove(id);
+                returned.remove(attempt);
             } else {
                 long pauseMs = RetrySchedule.pauseMs(
                         READS_FOR_A_RETURN - left, dispatcher.loop().random());
-                dispatcher.leader().later(pauseMs, () -> readForReturn(id));
+                dispatcher.leader().later(pauseMs, () -> readForReturn(attempt));
             }
         });
         if (budget().mustQueue(Priority.AUTHORIZATION)) {
@@ -289,10 +299,12 @@ public final class WaitingShoppers {
         }
     }
 
-    /** A callback's reference doesn't say which attempt made it. */
+    /** A callback's reference names its payment attempt, but not which of that one's keys made it. */
     void calledBack(Outcome outcome, long fingerprint) {
         Wait wait = waitOf(outcome.ref().owner());
-        if (wait == null || mustWait.test(outcome.ref().owner())) {
+        if (wait == null
+                || !wait.call.ref().part().equals(outcome.ref().part())
+                || mustWait.test(outcome.ref().owner())) {
             return;
         }
         if (gateway().makes(wait.call, fingerprint, wait.challenge.operation().equals(outcome.operation()))) {
@@ -303,8 +315,8 @@ public final class WaitingShoppers {
     }
 
     /** @param then gets the answer, or null if there is nothing for this leader to read */
-    private void read(String id, Consumer<@Nullable GatewayResult> then) {
-        Wait wait = dispatcher.mayCall() ? waitOf(id) : null;
+    private void read(Attempt attempt, Consumer<@Nullable GatewayResult> then) {
+        Wait wait = dispatcher.mayCall() ? waitOf(attempt) : null;
         if (wait == null) {
             then.accept(null);
             return;
@@ -314,7 +326,7 @@ public final class WaitingShoppers {
             scheduler.observeRead(Priority.SHOPPER_READ, answer, askedMs);
             if (passedInTime(wait, answer) && answer instanceof GatewayResult.Decided passed) {
                 Outcome hold = passed.toOutcome(wait.call.ref()).readableAt(dispatcher.level());
-                dispatcher.commit(new CheckoutCommand.PassedInTime(id, hold.captureBeforeMs()));
+                dispatcher.commit(new CheckoutCommand.PassedInTime(attempt.id, hold.captureBeforeMs()));
             } else if (answer instanceof GatewayResult.Decided decided && !decided.succeeded()) {
                 dispatcher.commit(Command.settle(decided.toOutcome(wait.call.ref())));
             }
@@ -350,6 +362,12 @@ public final class WaitingShoppers {
         return Math.min(pass.passedAtMs(), dispatcher.loop().wallMs());
     }
 
+    private @Nullable Wait waitOf(Attempt attempt) {
+        Wait wait = waitOf(attempt.id);
+        return wait != null && wait.attempt.equals(attempt) ? wait : null;
+    }
+
+    /** That of the checkout's latest attempt. */
     private @Nullable Wait waitOf(String id) {
         Checkout checkout = orchestrator.findIdle(id);
         Challenge challenge = checkout == null ? null : checkout.challenge();
@@ -360,6 +378,7 @@ public final class WaitingShoppers {
         OperationRef ref = Challenges.authorizationOf(checkout);
         var holding = new GatewayCall.Holding("", checkout.steps().holdTermsAt(checkout.gateway()));
         return new Wait(
+                new Attempt(checkout),
                 new GatewayCall(ref, checkout.gateway(), 0, order.cardTotal(), order.currency(), "", holding),
                 challenge);
     }

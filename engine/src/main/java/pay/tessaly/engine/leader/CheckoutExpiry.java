@@ -9,6 +9,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.host.Slices;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.admission.BackgroundPace;
 import pay.tessaly.engine.admission.LostCommits;
@@ -56,6 +57,8 @@ final class CheckoutExpiry {
     private final EarlyCaptures earlyCaptures;
     private final BackgroundPace pace;
     private final Set<String> expired = new LinkedHashSet<>();
+
+    /** Those whose latest payment attempt is being given up. A decline may come first, and the next card then has its own time. */
     private final Set<String> voiding = new HashSet<>();
 
     /** Checkouts that may have become idle before the shard could park them. */
@@ -89,13 +92,13 @@ final class CheckoutExpiry {
 
     void changed(Checkout checkout) {
         shoppers.changed(checkout);
+        if (!voiding.isEmpty() && (checkout.isFinal() || checkout.awaitsMethod())) {
+            voiding.remove(checkout.key());
+        }
         if (checkout.isIdle() && hasExpired(checkout)) {
             fellDue(checkout);
-        } else if (!(expired.isEmpty() && voiding.isEmpty())) {
+        } else if (!expired.isEmpty()) {
             expired.remove(checkout.key());
-            if (checkout.isFinal()) {
-                voiding.remove(checkout.key());
-            }
         }
     }
 
@@ -110,9 +113,9 @@ final class CheckoutExpiry {
         } else if (challenge == null || expired.contains(idle.key()) || voiding.contains(idle.key())) {
             expired.add(idle.key());
         } else if (challenge.hasExpired(loop.wallMs())) {
-            shoppers.of(idle).lookLast(idle.key(), () -> giveUp(idle.key()));
+            shoppers.of(idle).lookLast(idle, () -> giveUp(idle.key()));
         } else {
-            shoppers.of(idle).lookAt(idle.key());
+            shoppers.of(idle).lookAt(idle);
         }
     }
 
@@ -142,7 +145,6 @@ final class CheckoutExpiry {
             return;
         }
         if (loop.nowMs() >= nextScanMs) {
-            nextScanMs = loop.nowMs() + SCAN_EVERY_MS;
             scanMemory();
         }
         if (!expired.isEmpty()) {
@@ -158,15 +160,23 @@ final class CheckoutExpiry {
     }
 
     private void scanMemory() {
-        for (String id : orchestrator.overdueCheckouts(loop.wallMs())) {
-            if (expired.contains(id)) {
-                continue;
-            }
-            if (orchestrator.find(id) instanceof Checkout checkout && checkout.isIdle()) {
+        nextScanMs = Long.MAX_VALUE;
+        long dueMs = loop.nowMs() + SCAN_EVERY_MS;
+        new Slices(loop, leader::later)
+                .forEach(orchestrator.overdueCheckouts(loop.wallMs()).iterator(), this::scan, () -> nextScanMs = dueMs);
+    }
+
+    /** It may have changed since it was listed. */
+    private void scan(String id) {
+        if (expired.contains(id) || !leader.holdsLease() || !orchestrator.isInMemory(id)) {
+            return;
+        }
+        if (orchestrator.find(id) instanceof Checkout checkout && checkout.isIdle()) {
+            if (hasExpired(checkout)) {
                 fellDue(checkout);
-            } else if (!mustWait.test(id)) {
-                expire(id);
             }
+        } else if (!mustWait.test(id)) {
+            expire(id);
         }
     }
 

@@ -201,10 +201,7 @@ public final class CheckoutLeader extends SagaLeader {
         if (orchestrator.level().atLeast(FeatureLevel.V0_6)
                 && orchestrator.find(told.ref().owner()) instanceof Checkout checkout
                 && !SpareOperation.isOwn(told, checkout, orchestrator)
-                && checkout.abandoned()
-                        .with(context.gateways().of(checkout).place())
-                        .places()
-                        .anyMatch(callback.signers()::has)) {
+                && context.gateways().triedBy(checkout).stream().anyMatch(callback.signers()::overlaps)) {
             leader.propose(LaterSearches.found(new SpareOperation(checkout.key(), told.operation())));
         }
     }

@@ -25,7 +25,9 @@ public sealed interface Query extends Encodable {
         /** Like {@link #NOW}, but a checkout that a restore has left in doubt is refused. Since V0_4. */
         KNOWN,
         /** A checkout no longer {@linkplain Checkout#hidesUndoing hides its undoing}. Since V0_6. */
-        TRACED;
+        TRACED,
+        /** Authorized, or waiting for another card. Since V0_8. */
+        DECIDED;
 
         static final List<Until> ALL = List.of(values());
 
@@ -40,6 +42,7 @@ public sealed interface Query extends Encodable {
                     AUTHORIZED.test(saga)
                             || (saga instanceof Checkout checkout
                                     && (checkout.awaitsShopper() || checkout.awaitsMethod()));
+                case DECIDED -> AUTHORIZED.test(saga) || (saga instanceof Checkout checkout && checkout.awaitsMethod());
                 case TRACED -> !(saga instanceof Checkout checkout && checkout.hidesUndoing());
                 case FINAL -> saga.isFinal();
             };
