@@ -52,6 +52,8 @@ a slow one: it was seen with 17 windows and about three requests under way. Now 
 and the sweeps yield while it is behind. Its best three seconds of catching up went from 184 pages to 407, in one run each
 on a crowded machine. The two changes weren't measured apart.
 
+[Late rows and wrong dates](late-rows-and-wrong-dates.md) has what was changed in release 0.8.
+
 ## Payouts of pending money
 
 A sale's money is pending at Stripe for days, and a transfer of it is refused.

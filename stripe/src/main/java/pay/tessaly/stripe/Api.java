@@ -28,11 +28,12 @@ record Api(Errand errand) {
     static final String VERSION = "2026-09-30.endive";
 
     private static final Logger LOG = LoggerFactory.getLogger(Api.class);
+    private static final List<Integer> REFUSALS = List.of(400, 402, 404);
     private static final int LOCK_TRIES = 4;
     private static final long FIRST_LOCK_PAUSE_MS = 50;
 
     /**
-     * A success, a 400, 402 or 404 that Stripe has explained, or its own 500.
+     * A success, a 400, 402 or 404 that Stripe has explained, its own 500, or whatever else it has stored under the key.
      *
      * @param isStored whether Stripe has said that it is what the key gave before, and so what the key will always give
      */
@@ -46,7 +47,12 @@ record Api(Errand errand) {
         }
 
         boolean isRefusal() {
-            return status / 100 == 4;
+            return REFUSALS.contains(status);
+        }
+
+        /** Stripe stores whatever a request that has begun to run ends with. This one will never get further, and may have done anything. */
+        boolean isStoredError() {
+            return isStored && status != 200 && !isRefusal();
         }
     }
 
@@ -132,10 +138,13 @@ record Api(Errand errand) {
     }
 
     private void send(Request request, int tries, Consumer<Answer> then) {
-        errand.send(request, response -> {
+        errand.send(request, (response, believeDate) -> {
             JsonNode body = parse(response);
             JsonNode error = body.path("error");
             int status = response.status();
+            if (body.has("object") || error.has("type")) {
+                believeDate.run();
+            }
             if (status == 400 && error.isObject() && !error.has("code")) {
                 LOG.warn(
                         "Stripe refuses {} {} with no code; its dashboard has the reason under {}",
@@ -143,18 +152,19 @@ record Api(Errand errand) {
                         pathOf(request),
                         response.headers().get("request-id"));
             }
-            if (status == 429 && codeOf(error, "").equals("lock_timeout")) {
+            var answer =
+                    new Answer(status, body, "true".equals(response.headers().get("idempotent-replayed")));
+            if (error.path("type").asString("").equals("idempotency_error")) {
+                errand.fail(status == 409 ? Failure.BUSY : Failure.REJECTED);
+            } else if ((status == 200 && body.isObject())
+                    || (error.isObject() && (answer.isRefusal() || answer.isStored || status == 500))) {
+                then.accept(answer);
+            } else if (status == 429 && codeOf(error, "").equals("lock_timeout")) {
                 // It is no sign of too many requests, so it mustn't slow the other payments down.
                 if (tries == LOCK_TRIES
                         || !errand.after(FIRST_LOCK_PAUSE_MS << tries, () -> send(request, tries + 1, then))) {
                     errand.fail(Failure.BUSY);
                 }
-            } else if (error.path("type").asString("").equals("idempotency_error")) {
-                errand.fail(status == 409 ? Failure.BUSY : Failure.REJECTED);
-            } else if ((status == 200 && body.isObject())
-                    || (error.isObject() && List.of(400, 402, 404, 500).contains(status))) {
-                then.accept(new Answer(
-                        status, body, "true".equals(response.headers().get("idempotent-replayed"))));
             } else {
                 errand.fail(failureOf(request, response));
             }

@@ -57,7 +57,7 @@ public record CallbackRoute(
         if (subject == null) {
             throw new Problem(401, "bad_signature", "the event's signature is wrong, or over 5 minutes old");
         }
-        LogShard.hurry(exchange.reactor());
+        LogShard.expectNews(exchange.reactor());
         OperationRef ref = new References(exchange.placement().clusterName()).parse(subject.reference());
         if (ref == null) {
             exchange.respond(TAKEN);

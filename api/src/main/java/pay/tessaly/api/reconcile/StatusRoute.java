@@ -14,6 +14,7 @@ import pay.tessaly.api.Route;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.backoffice.reconcile.ShardStatus;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.engine.connector.LogMessage;
 import pay.tessaly.engine.connector.LogShard;
 import pay.tessaly.engine.gateway.GatewayRoster;
 import pay.tessaly.engine.json.Json;
@@ -34,23 +35,38 @@ import tools.jackson.databind.node.ObjectNode;
 public final class StatusRoute {
     public static final Route ROUTE = new Route("GET", "/v1/reconciliation", Route.Access.READ, StatusRoute::handle);
 
+    private static final String RECHECK = "recheck_ms";
+
     private StatusRoute() {}
 
-    /**
-     * The clearing account is read between two looks at the shards. If every shard rested at the same place both
-     * times, nothing was in flight, and the account must equal the gateway's total.
-     */
     private static void handle(Exchange exchange) {
         if ("true".equals(exchange.target().parameter("refresh"))) {
             LogShard.hurry(exchange.reactor());
         }
+        if (exchange.target().parameter(RECHECK) == null || !LogShard.canRecheck(exchange.placement())) {
+            readAll(exchange, Long.MAX_VALUE);
+        } else {
+            exchange.read(
+                    LogShard.in(exchange.placement()),
+                    new LogMessage.Recheck(exchange.target().whole(RECHECK, 0, Integer.MAX_VALUE, 0)),
+                    ended -> readAll(exchange, ended.number()));
+        }
+    }
+
+    /**
+     * The clearing account is read between two looks at the shards. If every shard rested at the same place both
+     * times, nothing was in flight, and the account must equal the gateway's total.
+     *
+     * @param mostLagMs a shard that is further behind may lack what the recheck has found, so its lag counts as unknown
+     */
+    private static void readAll(Exchange exchange, long mostLagMs) {
         readShards(
                 exchange,
                 before -> exchange.readAll(ShardKinds.LEDGER, new Query.ShardTotals(), answers -> {
                     Map<String, Totals> accounts = new TreeMap<>();
                     answers.forEach(answer -> Journal.addTotals(answer, accounts));
                     if (places(before).contains(ShardStatus.UNKNOWN)) {
-                        answer(exchange, before, accounts, false);
+                        answer(exchange, before, accounts, false, mostLagMs);
                     } else {
                         readShards(
                                 exchange,
@@ -58,20 +74,27 @@ public final class StatusRoute {
                                         exchange,
                                         after,
                                         accounts,
-                                        places(before).equals(places(after))));
+                                        places(before).equals(places(after)),
+                                        mostLagMs));
                     }
                 }));
     }
 
     /** The positions are read last, so that as a rule they cover every row that the shards have seen. */
     private static void answer(
-            Exchange exchange, List<ShardStatus> shards, Map<String, Totals> accounts, boolean atRest) {
+            Exchange exchange, List<ShardStatus> shards, Map<String, Totals> accounts, boolean atRest, long mostLagMs) {
         Map<Integer, Position> positions = new TreeMap<>();
         Runnable respond = () -> {
             GatewayRoster roster = GatewayRoster.of(exchange.placement());
             var status = (ObjectNode)
                     Json.MAPPER.readTree(Json.object(json -> show(shards, accounts, atRest, positions, roster, json)));
             status.put("covers_late_failures", !OldOperations.areUnread(exchange.placement()));
+            if (LogShard.canRecheck(exchange.placement())) {
+                status.put("can_recheck", true);
+            }
+            if (status.path("lag_ms").asLong(0) > mostLagMs) {
+                status.remove("lag_ms");
+            }
             exchange.respond(new Response(200, Headers.JSON, Json.MAPPER.writeValueAsBytes(Assessment.addTo(status))));
         };
         List<Shard> readers = exchange.placement().shards(ShardKinds.LEDGER).stream()

@@ -4,6 +4,7 @@ calls:
     summary: The gateway's and the ledger's totals
     parameters:
       - {name: refresh, in: query, description: "Has a built-in connector read its provider now. An idle one does so only every ten minutes.", schema: {type: boolean}}
+      - {name: recheck_ms, in: query, description: "Has a built-in connector list its provider's latest transactions again, since one may have been listed late. It doesn't if it began that at most so long ago, so repeat the call with the time since your first. `lag_ms` is left out until the result has been matched.", schema: {$ref: Count}}
     answers: {200: Reconciliation}
   GET /v1/reconciliation/breaks:
     operationId: listBreaks
@@ -56,6 +57,7 @@ schemas:
       in_flight: {$ref: Count}
       at_rest: {type: boolean, description: Whether nothing moved while this was read.}
       lag_ms: {$ref: Count}
+      can_recheck: {type: boolean, description: Whether `recheck_ms` has an effect.}
       currencies: {type: array, items: {$ref: ReconciledTotals}}
       feeds: {type: array, items: {$ref: SettlementFeed}}
   SettlementRowPage:

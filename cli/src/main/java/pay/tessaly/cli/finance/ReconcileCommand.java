@@ -177,9 +177,12 @@ public final class ReconcileCommand extends RemoteCommand implements Callable<In
     /** Waits until all that happened before the command began has been looked at. */
     private ObjectNode awaitPresent() throws InterruptedException {
         long startNs = System.nanoTime();
+        String target = "/v1/reconciliation?refresh=true";
+        boolean rechecks = remote().get(target).path("can_recheck").asBoolean(false);
         while (true) {
             long elapsedMs = Duration.ofNanos(System.nanoTime() - startNs).toMillis();
-            ObjectNode status = remote().get("/v1/reconciliation?refresh=true").asObject();
+            ObjectNode status = remote().get(rechecks ? target + "&recheck_ms=" + elapsedMs : target)
+                    .asObject();
             boolean current = Assessment.isCurrent(status, elapsedMs);
             if (current || elapsedMs >= waitSeconds * 1000L) {
                 return Assessment.addTo(status, current).put("current", current);

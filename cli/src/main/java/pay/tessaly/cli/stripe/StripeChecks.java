@@ -12,7 +12,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cli.local.AdminClient;
 import pay.tessaly.cli.local.CommandFailure;
@@ -302,12 +302,15 @@ final class StripeChecks {
         require(
                 status.path("open_breaks").asLong(0) == 0,
                 "breaks are open: " + node.get("/v1/reconciliation/breaks").text());
-        long listed = stripe.list("balance_transactions", startS).stream()
+        JsonNode balance = stripe.get("/v1/balance");
+        long held = Stream.of("available", "pending")
+                .flatMap(part -> balance.path(part).valueStream())
                 .filter(each -> each.path("currency").asString("").equalsIgnoreCase(currency))
-                .collect(Collectors.summingLong(each -> each.path("net").asLong()));
+                .mapToLong(each -> each.path("amount").asLong())
+                .sum();
         JsonNode clearing = node.require("GET", "/v1/accounts/gateway:clearing?currency=" + currency, "");
         long booked =
                 clearing.path("debits").asLong() - clearing.path("credits").asLong();
-        require(listed == booked, "Stripe lists " + listed + ", and the ledger has " + booked);
+        require(held == booked, "Stripe has " + held + ", and the ledger has " + booked);
     }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 
 import java.net.URI;
 import java.net.URLDecoder;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -217,17 +218,30 @@ final class BuiltInAdapter implements HttpGateway.Endpoint {
         } else if (!placement.isFounded() || !placement.featureLevel().atLeast(FeatureLevel.V0_7)) {
             errand.fail(Failure.NOT_SENT);
         } else {
-            var begin = new LogMessage.Begin(account.id(), errand.nowMs() / 1000, connector.mayStartEmpty());
-            reactor.router().write(LogShard.in(placement).id(), begin, answer -> {
-                if (!(answer instanceof Answer.Ok ok)) {
-                    errand.fail(Failure.UNKNOWN);
-                } else if (Reply.valueOf(ok.body()).text().equals(account.id())) {
-                    then.run();
-                } else {
-                    errand.fail(Failure.KEY_REFUSED);
-                }
-            });
+            long sinceS = errand.nowMs() / 1000;
+            Consumer<List<Transaction>> begin = opening -> begin(
+                    new LogMessage.Begin(account.id(), sinceS, connector.mayStartEmpty(), opening),
+                    placement,
+                    errand,
+                    then);
+            if (placement.featureLevel().atLeast(FeatureLevel.V0_8)) {
+                new OpeningBalance(connector.calls(), errand, sinceS).read(account, begin);
+            } else {
+                begin.accept(List.of());
+            }
         }
+    }
+
+    private void begin(LogMessage.Begin begin, Placement placement, Errand errand, Runnable then) {
+        reactor.router().write(LogShard.in(placement).id(), begin, answer -> {
+            if (!(answer instanceof Answer.Ok ok)) {
+                errand.fail(Failure.UNKNOWN);
+            } else if (Reply.valueOf(ok.body()).text().equals(begin.account())) {
+                then.run();
+            } else {
+                errand.fail(Failure.KEY_REFUSED);
+            }
+        });
     }
 
     private Response profile(Errand errand, Account account) {

@@ -69,16 +69,23 @@ public final class Errand {
         return clock.at(loop.nowMs());
     }
 
-    public void send(Request request, Consumer<Response> then) {
-        long leftMs = deadlineMs - loop.nowMs();
-        if (leftMs <= 0) {
+    /** Takes an answer. */
+    @FunctionalInterface
+    public interface Reader {
+        /** @param believeDate is to be run first if the answer is the provider's own. A proxy's error has the proxy's date */
+        void accept(Response answer, Runnable believeDate);
+    }
+
+    public void send(Request request, Reader then) {
+        long askedMs = loop.nowMs();
+        if (askedMs >= deadlineMs) {
             fail(Failure.UNKNOWN);
             return;
         }
-        provider.send(request, leftMs, answer -> {
-            clock.hear(answer, loop.nowMs());
-            then.accept(answer);
-        });
+        provider.send(
+                request,
+                deadlineMs - askedMs,
+                answer -> then.accept(answer, () -> clock.hear(answer, askedMs, loop.nowMs())));
     }
 
     /** Returns false, and never runs the task, if the deadline would pass first. */

@@ -2,9 +2,12 @@ package pay.tessaly.engine.connector;
 
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Evicted;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.route.Answer;
@@ -12,6 +15,7 @@ import pay.tessaly.cluster.statemachine.Decision;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.part.Duty;
+import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
 
 /**
@@ -47,11 +51,19 @@ public final class LogDuty implements Duty {
     private static final List<Sweep> SWEEPS =
             List.of(new Sweep(6, 3600), new Sweep(90, 7200), new Sweep(900, 10_800), new Sweep(90_000, 28_800));
 
+    /** Whatever is read again starts no later than this reader has got. So it finds all that were late by up to that sweep's lag. */
+    private static final int REREADS_FROM = 2;
+
+    /** They fit on a page. A recheck goes back at least so many, so in a quiet account it finds a transaction however late that was. */
+    private static final int RECHECKED_ROWS = 90;
+
+    private final Reactor reactor;
     private final Loop loop;
     private final Leader leader;
     private final TransactionLog log;
     private final @Nullable ProviderLine line;
     private List<LogReader> readers = List.of();
+    private @Nullable Rechecks rechecks;
     private String readAccount = "";
 
     /** These are of the steady clock. A new leader counts as busy, since calls in doubt and restarted nodes wait for the feed. */
@@ -62,6 +74,7 @@ public final class LogDuty implements Duty {
 
     /** @param line null if the node has no connector */
     public LogDuty(Reactor reactor, Leader leader, TransactionLog log, @Nullable ProviderLine line) {
+        this.reactor = reactor;
         this.leader = leader;
         this.log = log;
         this.line = line;
@@ -89,8 +102,25 @@ public final class LogDuty implements Duty {
                 busyMs = isBusy ? wantedMs : busyMs;
                 reply.accept(Answer.ok(Verdict.OK::writeReply));
             }
-            case LogMessage.Begin _, LogMessage.Append _ -> throw new MalformedException("a command is no query");
+            case LogMessage.Recheck(long begunWithinMs) -> {
+                long endedAgoMs = recheck(begunWithinMs);
+                reply.accept(Answer.ok(Reply.of(out -> out.number(endedAgoMs))::writeReply));
+            }
+            case LogMessage.Begin _, LogMessage.Append _, LogMessage.Rewind _ ->
+                throw new MalformedException("a command is no query");
         }
+    }
+
+    private long recheck(long begunWithinMs) {
+        if (rechecks == null || line == null) {
+            return Rechecks.NOT_YET;
+        }
+        long nowMs = loop.nowMs();
+        if (rechecks.isDue(nowMs - begunWithinMs)) {
+            long fromS = Math.min(log.readUntilS(REREADS_FROM), log.createdS(RECHECKED_ROWS));
+            rechecks.begin(fromS, line.secondAt(nowMs - SETTLE_MS), nowMs);
+        }
+        return rechecks.endedAgoMs(nowMs - begunWithinMs, nowMs);
     }
 
     @Override
@@ -101,26 +131,60 @@ public final class LogDuty implements Duty {
         if (!readAccount.equals(log.account())) {
             readAccount = log.account();
             var pages = new PageReads(leader, loop::nowMs, line::list);
-            readers = IntStream.range(0, TransactionLog.READERS)
-                    .mapToObj(index -> new LogReader(index, leader, log, pages, () -> busyMs = loop.nowMs()))
-                    .toList();
+            IntFunction<LogReader> maker =
+                    index -> new LogReader(index, leader, log, pages, () -> busyMs = loop.nowMs());
+            readers = IntStream.range(0, TransactionLog.READERS).mapToObj(maker).toList();
+            rechecks = new Rechecks(maker.apply(0));
         }
+        rewindIfAhead(line.secondAt(loop.nowMs()));
+        readNewest(line);
+        sweep(line);
+    }
+
+    /** The newest row was listed before the date went wrong, or has been read with all before it since. */
+    private void rewindIfAhead(long nowS) {
+        long reachedS = Math.max(readers.getFirst().askedUntilS(), log.readUntilS(0));
+        if (reachedS - nowS <= ProviderClock.DRIFT_MS / 1000
+                || !reactor.view().newest().featureLevel().atLeast(FeatureLevel.V0_8)) {
+            return;
+        }
+        long toS;
+        try {
+            toS = Math.min(nowS, log.createdS(1));
+        } catch (Evicted _) {
+            // The next tick finds it.
+            return;
+        }
+        readers.getFirst().rewind(toS);
+        for (int i = 0; i < SWEEPS.size(); i++) {
+            readers.get(i + 1).rewind(Math.max(toS - SWEEPS.get(i).lagS, Math.min(toS, log.sinceS())));
+        }
+        busyMs = loop.nowMs();
+    }
+
+    /** The sweeps rest in a quiet time. It has no transactions that are known, so going over it again takes no further request. */
+    private void readNewest(ProviderLine provider) {
         long nowMs = loop.nowMs();
         LogReader first = readers.getFirst();
-        boolean isWanted = first.askedUntilS() <= line.secondAt(wantedMs + WANTED_BEYOND_MS);
+        boolean isWanted = first.askedUntilS() <= provider.secondAt(wantedMs + WANTED_BEYOND_MS);
         long pauseMs = isWanted ? 0 : Math.min((nowMs - busyMs) / QUIET_PER_PAUSE, IDLE_PAUSE_MS);
-        if (nowMs - askedMs >= pauseMs && line.secondAt(nowMs - SETTLE_MS) > first.askedUntilS()) {
+        long toS = provider.secondAt(nowMs - SETTLE_MS);
+        if (nowMs - askedMs >= pauseMs && toS > first.askedUntilS()) {
             askedMs = nowMs;
-            first.readUntil(line.secondAt(nowMs - SETTLE_MS));
+            long quietSinceS = Math.max(provider.secondAt(busyMs) + 1, log.readUntilS(REREADS_FROM));
+            first.read(first.isDone() ? Math.min(quietSinceS, first.askedUntilS()) : first.askedUntilS(), toS);
         }
-        boolean isBehind = first.askedUntilS() - log.readUntilS(0) > BEHIND_S;
+    }
+
+    private void sweep(ProviderLine provider) {
+        boolean isBehind = readers.getFirst().askedUntilS() - log.readUntilS(0) > BEHIND_S;
         for (int i = 0; i < SWEEPS.size() && !isBehind && leader.backlogMs() < YIELD_AT_BACKLOG_MS; i++) {
             Sweep sweep = SWEEPS.get(i);
             LogReader reader = readers.get(i + 1);
-            long toS = Math.min(line.secondAt(nowMs) - sweep.lagS, log.readUntilS(0));
-            boolean isQuiet = reader.askedUntilS() > line.secondAt(busyMs) + 1;
+            long toS = Math.min(provider.secondAt(loop.nowMs()) - sweep.lagS, log.readUntilS(0));
+            boolean isQuiet = reader.askedUntilS() > provider.secondAt(busyMs) + 1;
             if (toS - reader.askedUntilS() >= (isQuiet ? sweep.idleStepS : sweep.lagS / 3)) {
-                reader.readUntil(toS);
+                reader.read(reader.askedUntilS(), toS);
             }
         }
     }

@@ -60,15 +60,31 @@ final class LogReader {
         return askedUntilS;
     }
 
-    /** Does nothing while it is far behind, and then takes all the time that has passed as one window. */
-    void readUntil(long toS) {
-        if (toS > askedUntilS
+    /** Whether all that it was asked for has been proposed. */
+    boolean isDone() {
+        return windows.isEmpty();
+    }
+
+    /**
+     * Does nothing while it is far behind, and then takes all the time that has passed as one window.
+     *
+     * @param fromS the time that it has been asked up to, or an earlier one to go over again
+     */
+    void read(long fromS, long toS) {
+        if (toS > fromS
                 && windows.size() < MAX_WINDOWS
                 && windows.stream().filter(window -> !window.isDone).count() < lanes()) {
-            windows.add(new Window(askedUntilS, toS));
+            windows.add(new Window(fromS, toS));
             askedUntilS = toS;
             goOn();
         }
+    }
+
+    /** It drops what it was reading. Only a window that starts at the time which the log has reached moves that on. */
+    void rewind(long toS) {
+        windows.clear();
+        askedUntilS = Math.min(toS, log.readUntilS(index));
+        leader.propose(new LogMessage.Rewind(index, askedUntilS));
     }
 
     private int lanes() {
@@ -95,7 +111,11 @@ final class LogReader {
     }
 
     private void read(Window window, String after) {
-        pages.read(window.fromS, window.toS, after, page -> take(window, page));
+        pages.read(window.fromS, window.toS, after, page -> {
+            if (windows.contains(window)) {
+                take(window, page);
+            }
+        });
     }
 
     private void take(Window window, Connector.Page page) {

@@ -1,5 +1,6 @@
 package pay.tessaly.engine.connector;
 
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -29,6 +30,16 @@ public final class LogShard {
     /** For whoever waits until reconciliation has reached the present. An idle cluster may not look at its provider for ten minutes. */
     public static void hurry(Reactor reactor) {
         hint(reactor, false);
+    }
+
+    /** For an event of the provider's. Its transaction may be listed late, so the sweeps must go over this time too. */
+    public static void expectNews(Reactor reactor) {
+        hint(reactor, true);
+    }
+
+    /** Whether the log takes {@link LogMessage.Recheck}. */
+    public static boolean canRecheck(Placement placement) {
+        return isInUse(placement) && placement.featureLevel().atLeast(FeatureLevel.V0_8);
     }
 
     static void hint(Reactor reactor, boolean isBusy) {

@@ -2,6 +2,7 @@ package pay.tessaly.engine.connector;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
 import pay.tessaly.base.Decoder;
@@ -27,6 +28,8 @@ import pay.tessaly.money.saga.Verdict;
 public final class TransactionLog implements Part {
     /** The first reader finds nearly all transactions. Each of the others goes over the same times again, later, for those that were late. */
     static final int READERS = 5;
+
+    private static final int RANKED_ROWS = 500;
 
     record Dated(long createdS, Transaction.Row row) implements Encodable {
         @Override
@@ -79,6 +82,25 @@ public final class TransactionLog implements Part {
         return readUntilS[reader];
     }
 
+    long sinceS() {
+        return sinceS;
+    }
+
+    /**
+     * The date that has this rank among the last rows', or the log's start if it has fewer rows. A late row's may be a day older than its neighbours'.
+     *
+     * @param rank 1 for the latest
+     */
+    long createdS(int rank) {
+        long afterSeq = Math.max(0, pages.lastMs() - dropped - RANKED_ROWS);
+        return read(new LogMessage.Read(afterSeq, RANKED_ROWS)).rows().stream()
+                .map(Dated::createdS)
+                .sorted(Comparator.reverseOrder())
+                .skip(rank - 1L)
+                .findFirst()
+                .orElse(sinceS);
+    }
+
     boolean has(Transaction transaction) {
         return history.find(keyOf(transaction)) != null;
     }
@@ -92,7 +114,12 @@ public final class TransactionLog implements Part {
         return switch (LogMessage.read(command)) {
             case LogMessage.Begin begin -> begin(begin);
             case LogMessage.Append append -> append(append);
-            case LogMessage.Read _, LogMessage.Hint _ -> throw new MalformedException("a query is no command");
+            case LogMessage.Rewind(int reader, long toS) -> {
+                readUntilS[reader] = Math.min(readUntilS[reader], toS);
+                yield Verdict.OK;
+            }
+            case LogMessage.Read _, LogMessage.Hint _, LogMessage.Recheck _ ->
+                throw new MalformedException("a query is no command");
         };
     }
 
@@ -102,6 +129,7 @@ public final class TransactionLog implements Part {
             sinceS = asked.sinceS();
             dropped = pages.lastMs();
             Arrays.fill(readUntilS, sinceS);
+            add(asked.opening());
         }
         String bound = account;
         return Reply.of(out -> out.text(bound));
@@ -111,8 +139,17 @@ public final class TransactionLog implements Part {
         if (!asked.account().equals(account)) {
             return Verdict.OK;
         }
+        add(asked.found());
+        // After a gap, the log would claim to be whole without the transactions in that gap.
+        if (asked.fromS() <= readUntilS[asked.reader()]) {
+            readUntilS[asked.reader()] = Math.max(readUntilS[asked.reader()], asked.toS());
+        }
+        return Verdict.OK;
+    }
+
+    private void add(List<Transaction> found) {
         List<Dated> rows = new ArrayList<>();
-        for (Transaction each : asked.found()) {
+        for (Transaction each : found) {
             if (!has(each)) {
                 history.append(Stored.TRANSACTION_SEEN, keyOf(each), out -> out.number(each.createdS()));
                 each.rows().forEach(row -> rows.add(new Dated(each.createdS(), row)));
@@ -121,11 +158,6 @@ public final class TransactionLog implements Part {
         if (!rows.isEmpty()) {
             pages.append(pages.lastMs() + rows.size(), out -> out.list(rows, Dated::write));
         }
-        // After a gap, the log would claim to be whole without the transactions in that gap.
-        if (asked.fromS() <= readUntilS[asked.reader()]) {
-            readUntilS[asked.reader()] = Math.max(readUntilS[asked.reader()], asked.toS());
-        }
-        return Verdict.OK;
     }
 
     Rows read(LogMessage.Read asked) {

@@ -97,7 +97,7 @@ final class Traffic {
     private void logTransaction() {
         var fee =
                 new Transaction("t" + asked, asked, List.of(new Transaction.Row("f" + asked, "fee", "", "", "USD", 1)));
-        witness.propose(PartTag.TRANSACTIONS, new LogMessage.Begin("account", 0, false));
+        witness.propose(PartTag.TRANSACTIONS, new LogMessage.Begin("account", 0, false, List.of()));
         witness.propose(PartTag.TRANSACTIONS, new LogMessage.Append("account", 0, 0, asked, List.of(fee)));
     }
 
