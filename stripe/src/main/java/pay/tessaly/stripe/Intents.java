@@ -16,7 +16,7 @@ import tools.jackson.databind.JsonNode;
  * at any time. Only making the intent rests on a key, and that moves no money.
  */
 record Intents(Api api) {
-    /** After so many keys have stored a 500, the authorization is declined. */
+    /** After so many keys have stored an error, the authorization is declined. */
     private static final int MAX_KEYS = 8;
 
     private static final String CHARGE = "latest_charge";
@@ -49,7 +49,7 @@ record Intents(Api api) {
                 }
             } else if (made.isRefusal()) {
                 then.accept(Operation.refused(order, Api.codeOf(made.error(), "invalid_request")));
-            } else if (made.status() != 500 || !made.isStored()) {
+            } else if (!made.isStoredError()) {
                 api.errand().fail(Failure.UNKNOWN);
             } else if (number < MAX_KEYS) {
                 make(order, number + 1, then);
@@ -87,15 +87,14 @@ record Intents(Api api) {
     }
 
     /**
-     * A second confirmation starts a challenge anew, and the page that the shopper was sent to then no longer works. So where there may be
-     * a challenge, all copies share a key, until that has stored an answer which left the intent unconfirmed.
+     * A second confirmation starts a challenge anew, and the page that the shopper was sent to then no longer works. So all copies share a
+     * key, until that has stored an answer which left the intent unconfirmed. The keys also count the tries.
      */
     private void confirm(Order order, String id, int number, Consumer<Operation> then) {
         Form form = new Form()
                 .with("return_url", order.returnUrl())
                 .with("off_session", Card.in(order.subject()).isOffSession() ? "true" : "");
-        String key = order.returnUrl().isEmpty() ? api.newKey() : id + "/confirm/" + number;
-        post(id, "confirm", form, key, answer -> {
+        post(id, "confirm", form, id + "/confirm/" + number, answer -> {
             if (answer.isStored()) {
                 confirmIfNew(order, id, number + 1, then);
                 return;

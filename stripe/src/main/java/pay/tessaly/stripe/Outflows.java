@@ -64,7 +64,7 @@ record Outflows(Api api) {
                 LOG.warn("Stripe refuses {} with {}, and hasn't stored that under its key", order.reference(), code);
                 api.errand().fail(Failure.REJECTED);
             } else {
-                api.errand().fail(answer.status() == 500 && answer.isStored() ? Failure.KEY_SPOILED : Failure.UNKNOWN);
+                api.errand().fail(answer.isStoredError() ? Failure.KEY_SPOILED : Failure.UNKNOWN);
             }
         });
     }

@@ -14,6 +14,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.engine.connector.Connector;
 import pay.tessaly.engine.connector.Errand.Failure;
 import pay.tessaly.engine.connector.Operation;
@@ -238,8 +239,49 @@ class StripeConnectorTest {
         403 | {'error': {'type': 'invalid_request_error'}}   | REJECTED
         """)
     void noOtherAnswerDeclinesARefund(int status, String body, Failure expected) {
-        stripe.thenReplays(status, body);
+        stripe.then(status, body);
         assertThat(create("refund", "shop:r:c1:r1:1", 900, "USD", "ch_1")).isEqualTo(expected);
+        stripe.thenReplays(status, body);
+        boolean isStripesError = body.contains("error") && !body.contains("idempotency_error");
+        assertThat(create("refund", "shop:r:c1:r1:1", 900, "USD", "ch_1"))
+                .isEqualTo(isStripesError ? Failure.KEY_SPOILED : expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {403, 409, 424, 429, 500, 502, 503, 504})
+    void anyErrorThatIsStoredLeadsToAnAuthorizationsNextKey(int status) {
+        stripe.thenReplays(status, ERROR)
+                .then(200, intent("requires_confirmation", ""))
+                .thenReplays(status, ERROR)
+                .then(200, intent("requires_confirmation", ""))
+                .then(200, intent("requires_capture", ""));
+        assertThat(stateOf(create("authorization", HOLD, 900, "USD", "pm_1"))).isInstanceOf(Operation.Held.class);
+        assertThat(stripe.keys()).containsSubsequence("k/1", "k/2", "pi_1/confirm/1", "pi_1/confirm/2");
+    }
+
+    @Test
+    void eightConfirmationsThatStoredAnErrorDeclineTheCard() {
+        stripe.then(200, intent("requires_confirmation", ""));
+        IntStream.range(0, 8)
+                .forEach(_ -> stripe.thenReplays(500, ERROR).then(200, intent("requires_confirmation", "")));
+        stripe.then(200, intent("canceled", ""));
+        assertThat(stateOf(create("authorization", HOLD, 900, "USD", "pm_1")))
+                .isEqualTo(new Operation.Declined("provider_error"));
+        assertThat(stripe.keys()).contains("pi_1/confirm/8");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"requires_capture, 0", "succeeded, 0", "canceled, 2"})
+    void aCanceledHoldIsItsOrdersVoidOnlyIfNoOtherHasMoney(String other, int voids) {
+        String charge = "{'id': 'ch_1', 'status': 'succeeded', 'payment_intent': %s}";
+        stripe.then(
+                200,
+                "{'object': 'list', 'data': [%s, %s]}"
+                        .formatted(
+                                charge.formatted(intent("canceled", ", 'latest_charge': 'ch_1'")),
+                                charge.formatted(intent(other, ", 'latest_charge': 'ch_1'"))));
+        Object found = stripe.<List<Operation>>run((errand, then) -> connector.search(errand, "shop:v:c1::1", then));
+        assertThat((List<?>) found).hasSize(voids);
     }
 
     @Test

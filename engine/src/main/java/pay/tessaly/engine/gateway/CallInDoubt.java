@@ -154,6 +154,9 @@ final class CallInDoubt {
 
     /** Takes an answer to a copy that shows no operation. */
     Next onSent(GatewayResult answer, long nowMs) {
+        if (answer == GatewayResult.Nothing.REJECTED && call.call().isPerLeg()) {
+            safety.paysForShippedGoods();
+        }
         dispatcher.longProofs().onSent(call.ref(), inForce(), answer, nowMs);
         return unresolved(answer, nowMs);
     }

@@ -76,6 +76,8 @@ final class CallSafety {
     /** By the gateway's bounds, whatever it made would have shown by now. */
     private boolean isLongUnseen;
 
+    private boolean isOfShippedGoods;
+
     /** It starts with a look-up or a closing, unless {@link #firstUsed} follows. */
     CallSafety(
             GatewayProfile profile, OperationRef.Kind kind, boolean givesUnguarded, KeyUse use, long replayWindowMs) {
@@ -330,7 +332,7 @@ final class CallSafety {
      */
     private OptionalLong onStoredError(long nowMs) {
         int errors = use.metStoredError();
-        if (!profile().promisesBounds()) {
+        if (!profile().promisesBounds() && !bounds.isHarmlessTwice()) {
             becomeUnprovable();
         } else if (kind == OperationRef.Kind.CAPTURE && profile().needsSearch(kind) && mayOutwait()) {
             awaitNewKey(Math.max(bounds.outwaitedMs(), nowMs + GatewayProfile.TOLERATED_SEARCH_LAG_MS));
@@ -355,6 +357,14 @@ final class CallSafety {
         }
     }
 
+    /**
+     * A gateway without bounds doesn't promise that a rejection lasts, as one for a key's missing right needn't. There this capture is sent
+     * until it is decided, or an operator fails it.
+     */
+    void paysForShippedGoods() {
+        isOfShippedGoods = true;
+    }
+
     /** It says nothing of earlier copies, so a look-up comes next. */
     private void onRejected() {
         boolean forGood = use.rejected() >= REJECTED_FOR_GOOD_MS;
@@ -363,7 +373,7 @@ final class CallSafety {
         }
         if (!forGood) {
             stopReplays();
-        } else if (!mayHaveRun()) {
+        } else if (!mayHaveRun() && (profile().promisesBounds() || !isOfShippedGoods)) {
             become(new RuledOut(Outcome.Result.DECLINED, withSlack(bounds.outwaitedMs())));
         } else if (bounds.isIrreversible() || !profile().promisesBounds()) {
             become(new LookingUp());
@@ -465,6 +475,7 @@ final class CallSafety {
     /** Whether a look-up is proof whatever the gateway promises of time. */
     boolean needsNoBounds() {
         return state instanceof RuledOut
+                || (state instanceof Outwaiting && ending() == Outcome.Result.KEY_DEAD && bounds.isHarmlessTwice())
                 || (state instanceof HoldVoided && !profile().needsSearch(kind));
     }
 

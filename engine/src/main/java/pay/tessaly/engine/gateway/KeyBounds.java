@@ -15,6 +15,11 @@ record KeyBounds(
         return givesUnguarded || (kind == OperationRef.Kind.CAPTURE && profile.canCaptureTwice());
     }
 
+    /** Whether the gateway lets a second operation move nothing, however late the first comes. Its next key then needs no bounds. */
+    boolean isHarmlessTwice() {
+        return kind == OperationRef.Kind.VOID || (kind == OperationRef.Kind.REVERSAL && !givesUnguarded);
+    }
+
     /** Whether a second operation would move money, and only a search can rule the first out. */
     boolean isIrreversible() {
         return CallSafety.movesMoney(kind) && profile.needsSearch(kind);

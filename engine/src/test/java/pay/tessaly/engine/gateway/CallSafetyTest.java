@@ -8,6 +8,7 @@ import static pay.tessaly.engine.gateway.GatewayResult.Nothing.REFERENCE_TAKEN;
 import static pay.tessaly.engine.gateway.GatewayResult.Nothing.REJECTED;
 
 import java.util.Set;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -222,12 +223,21 @@ class CallSafetyTest {
     }
 
     @ParameterizedTest
-    @EnumSource
+    @EnumSource(names = "VOID", mode = EnumSource.Mode.EXCLUDE)
     void aGatewayWithNoBoundsGetsNoSecondKeyAndFailsNothingThatMayHaveRun(Kind kind) {
         CallSafety spoiled = firstSentAtZero(UNBOUNDED, kind);
         assertThat(play(spoiled, KEY_SPOILED, KEY_SPOILED)).isEqualTo("open");
         assertThat(spoiled.doubt()).isEqualTo(Doubt.UNPROVABLE);
         assertThat(play(firstSentAtZero(UNBOUNDED, kind), NO_ANSWER, REJECTED)).isEqualTo("open");
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"VOID", "REVERSAL"})
+    void butAVoidOrAWholeReversalGetsOneSinceASecondMovesNothing(Kind kind) {
+        Supplier<CallSafety> sent =
+                () -> new CallSafety(UNBOUNDED, kind, false, new KeyUse(Origin.NOBODY, 0, 0), WINDOW_MS).firstUsed();
+        assertThat(play(sent.get(), KEY_SPOILED, KEY_SPOILED)).startsWith("KEY_DEAD");
+        assertThat(play(sent.get(), NO_ANSWER, REJECTED)).isEqualTo("open");
     }
 
     @Test

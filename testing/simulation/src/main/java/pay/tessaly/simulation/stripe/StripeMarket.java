@@ -242,8 +242,7 @@ public final class StripeMarket implements Scenario {
         boolean isRight = switch (ending) {
             case "completed" -> kept == order.amount && !order.currency.equals("CHF");
             case "compensated", "never saved" -> kept == 0 && isEnded;
-            // Only a reversal may wait for an operator.
-            default -> kept == order.amount && ending.equals("compensating");
+            default -> false;
         };
         Violation.unless(isRight && holds <= 1, "%s is %s, and Stripe has %s", order.path, ending, done);
         time.count("orders " + ending, 1);

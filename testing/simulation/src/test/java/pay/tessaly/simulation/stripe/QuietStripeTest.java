@@ -10,6 +10,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.engine.backup.CutOrder;
 import pay.tessaly.engine.connector.LogShard;
@@ -345,5 +347,77 @@ class QuietStripeTest {
 
         Placement placement = world.placement().orElseThrow();
         assertThat(CutOrder.of(placement).getLast()).containsExactly(LogShard.in(placement));
+    }
+
+    /** Stripe lists no charge for a challenge, so no search ever shows its void. */
+    @Test
+    void anAbandonedChallengeHoldsUpNoRefundThatIsInDoubt() {
+        World world = found(1, DAY_MS);
+        String options = "'tok_3ds', 'three_d_secure': {'return_url': 'https://shop/', 'timeout_s': 5}";
+        put(world, "/v1/checkouts/left", ORDER.formatted("USD").replace("'pm_card_visa'", options));
+        time.passMs(15_000);
+        assertThat(statusOf(world, "/v1/checkouts/left")).isEqualTo("compensated");
+        world.gateway().setWeather(Weather.parse("{\"drop_request\": 1}"));
+        put(world, "/v1/checkouts/c/refunds/r", "{'seller': 's1', 'amount': 100}");
+        time.passMs(15_000);
+        world.gateway().setWeather(Weather.INSTANT);
+        time.passMs(MINUTE_MS);
+        assertThat(statusOf(world, "/v1/checkouts/c/refunds/r")).isEqualTo("succeeded");
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {0, MINUTE_MS})
+    void moneyFromBeforeTheClusterIsItsOpeningBalance(long agoMs) {
+        var world = new World(
+                time, Shape.small(time).withNodes(3, 0).withReplicas(3, 3).withShards(1, 1));
+        world.gateway().playStripe();
+        world.gateway().control("POST", "/sim/bank-transfers", "{\"currency\": \"USD\", \"amount\": 5000}");
+        time.passMs(agoMs);
+        world.found();
+        put(world, "/v1/checkouts/c?wait=9", ORDER.formatted("USD"));
+        world.gateway().control("POST", "/sim/bank-transfers", "{\"currency\": \"USD\", \"amount\": -5000}");
+        assertReconciled(world, 0);
+        assertThat(balance(world, "gateway:clearing")).isEqualTo(844);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {25_000, 2 * MINUTE_MS})
+    void aShippedLegOutlastsAMissingPermission(long missingMs) {
+        World world = found(1, DAY_MS);
+        put(world, "/v1/checkouts/m?wait=2", ORDER.formatted("USD").replace("'legs'", "'capture': 'manual', 'legs'"));
+        world.gateway().setTerms("{\"forbidden\": [\"POST payment_intents/*/capture\"]}");
+        world.client().await("POST", "/v1/checkouts/m/legs/s1/capture", "{}");
+        time.passMs(missingMs);
+        assertThat(stuck(world, "checkouts", "?for_s=0&cause=needs_operator")).containsExactly("m");
+        world.gateway().setTerms("{\"forbidden\": []}");
+        time.passMs(MINUTE_MS);
+        assertThat(statusOf(world, "/v1/checkouts/m")).isEqualTo("completed");
+    }
+
+    /** Stripe completes the first refund before the second key is taken, or long after. */
+    @ParameterizedTest
+    @ValueSource(longs = {4000, 2 * MINUTE_MS})
+    void aWholeReversalThatStoredAnErrorNeedsNoOperator(long completesMs) {
+        World world = found(1, DAY_MS);
+        world.gateway().control("PUT", "/sim/breaches", "{\"error_completes_ms\": %d}".formatted(completesMs));
+        world.gateway().holdAnswers(request -> request.target().endsWith("/capture") ? 3000 : 0);
+        List<Request> refunds = new ArrayList<>();
+        world.gateway().intercept(request -> {
+            if (request.target().equals("/v1/refunds") && refunds.add(request)) {
+                world.gateway()
+                        .setWeather(refunds.size() == 1 ? Weather.parse("{\"error_500_before\": 1}") : Weather.INSTANT);
+            }
+            return null;
+        });
+        put(world, "/v1/checkouts/undone?wait=1", ORDER.formatted("USD"));
+        world.client().await("POST", "/v1/checkouts/undone/cancel", "");
+        time.passMs(MINUTE_MS);
+        assertThat(statusOf(world, "/v1/checkouts/undone")).isEqualTo("compensated");
+        time.passMs(completesMs);
+        assertThat(refunds).hasSizeGreaterThan(1);
+        assertThat(world.gateway().operations())
+                .filteredOn(each -> each.type() == OperationType.REFUND && each.status() == OperationStatus.SUCCEEDED)
+                .hasSize(1);
+        assertReconciled(world, 0);
     }
 }

@@ -176,4 +176,12 @@ abstract class DoubtWorld {
                 .filter(each -> each.type() == type && each.status() != OperationStatus.DECLINED)
                 .toList();
     }
+
+    final long refundKeys() {
+        return requests.stream()
+                .filter(each -> each.target().equals("/v1/refunds"))
+                .map(each -> each.headers().get("idempotency-key"))
+                .distinct()
+                .count();
+    }
 }

@@ -237,17 +237,17 @@ class GivenUpCallsTest extends DoubtWorld {
                 return null;
             }
             weather("\"decline_refund\": 1");
-            return sent("/v1/refunds") == 1 ? null : STORED_ERROR;
+            return sent("/v1/refunds") == 1 ? null : json(502, "");
         });
         order(CHECKOUT, "tok_decline_second_capture");
         time.passMs(10_000);
-        assertThat(sent("/v1/refunds")).isEqualTo(2);
+        assertThat(refundKeys()).isEqualTo(2);
 
         for (String seller : List.of("a", "b")) {
             assertThat(settleAsFailed("x:order:" + seller + ":1").status()).isIn(200, 404);
         }
         time.passMs(50_000);
 
-        assertThat(sent("/v1/refunds")).isEqualTo(2);
+        assertThat(refundKeys()).isEqualTo(2);
     }
 }

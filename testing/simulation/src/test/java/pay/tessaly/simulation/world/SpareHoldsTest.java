@@ -87,14 +87,6 @@ class SpareHoldsTest extends DoubtWorld {
         assertThat(made(CAPTURE).getLast().parent()).isEqualTo(spare);
     }
 
-    private long refundKeys() {
-        return requests.stream()
-                .filter(each -> each.target().equals("/v1/refunds"))
-                .map(each -> each.headers().get("idempotency-key"))
-                .distinct()
-                .count();
-    }
-
     @Test
     void aWatchOutlastsASearchThatIsBehind() {
         doubleHolds(1);
