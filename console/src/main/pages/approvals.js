@@ -50,7 +50,7 @@ function approve(approval) {
       /** @type {Approval} */
       const decided = await call("POST", url`/v1/approvals/${id}/approve`);
       if (decided.error_detail) {
-        throw new Error(`it was approved, and then refused: ${decided.error_detail}`);
+        throw new Error(`it was approved, and then failed: ${decided.error_detail}`);
       }
       return "The request is approved and made.";
     },
@@ -81,7 +81,7 @@ function decisions(approval) {
     h(
       "div.actions",
       {},
-      !isApproved && button(isOwn ? "Withdraw" : "Reject", () => reject(approval)),
+      button(isOwn ? "Withdraw" : "Reject", () => reject(approval)),
       !isOwn && button(isApproved ? "Finish" : "Approve", () => approve(approval), "primary"),
     )
   );

@@ -1,22 +1,19 @@
 package pay.tessaly.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.Objects;
-import java.util.function.Consumer;
 import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.recovery.Era;
 import pay.tessaly.engine.shard.ShardKinds;
-import pay.tessaly.http.Headers;
-import pay.tessaly.http.Request;
-import pay.tessaly.http.Response;
 import pay.tessaly.money.approval.Approval;
 import pay.tessaly.money.approval.ApprovalCommand;
 import pay.tessaly.money.approval.Approvals;
+import pay.tessaly.money.approval.Making;
 import pay.tessaly.money.approval.SavedRequest;
 import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.part.PartTag;
+import pay.tessaly.money.part.Permit;
 import pay.tessaly.money.saga.Verdict;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.cfg.JsonNodeFeature;
@@ -24,14 +21,30 @@ import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Holds a valid request against its key's daily amount and threshold, just before it is made. One beyond them is saved, and is answered
- * with an error: a program that knows nothing of approvals can then never take it for done.
+ * with an error: a program that knows nothing of approvals can then never take it for done. When it is approved, it comes here
+ * again, and gets its {@link Permit} if it would still make the change that was asked for.
+ *
+ * <p>Each request either spends an id or names the version that it replaces. So no repeat of it can make a second change.
+ *
+ * @param shard where the request's command goes
+ * @param subject see {@link Permit#subject}
  */
-public record Allowance(Exchange exchange) {
+public record Allowance(Exchange exchange, Shard shard, String subject) {
     private static final long DAY_MS = 24 * 3_600_000L;
     private static final JsonMapper SORTING = JsonMapper.builder()
             .enable(JsonNodeFeature.WRITE_PROPERTIES_SORTED)
             .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
             .build();
+
+    /** For a ledger shard, which never splits. */
+    public Allowance(Exchange exchange, Shard shard) {
+        this(exchange, shard, "");
+    }
+
+    /** If not, every check goes on at once. */
+    public static boolean applies(Exchange exchange) {
+        return exchange.key().limits().hasAllowance() || exchange.approval() != null;
+    }
 
     /**
      * For a request that creates something under an id. The repeat of one that exists moves nothing, and costs nothing.
@@ -39,8 +52,8 @@ public record Allowance(Exchange exchange) {
      * @param find asks the shard for it
      * @param amount 0 if it can let any amount be paid
      */
-    public void checkIfNew(Shard shard, Encodable find, String currency, long amount, Runnable then) {
-        if (!exchange.key().limits().hasAllowance()) {
+    public void checkIfNew(Encodable find, String currency, long amount, Runnable then) {
+        if (!applies(exchange)) {
             then.run();
             return;
         }
@@ -54,31 +67,59 @@ public record Allowance(Exchange exchange) {
                             if (Exchange.body(answer).choice(Verdict.ALL) == Verdict.OK) {
                                 then.run();
                             } else {
-                                check(currency, amount, then);
+                                check(currency, amount, 0, then);
                             }
                         }));
     }
 
-    /** For a request that always needs approval. Its repeat must change nothing. */
-    public void requireApproval(Runnable then) {
-        check("", 0, then);
+    /**
+     * For a request whose command names the version that was just read, and that would change it.
+     *
+     * @param version from 1
+     * @param amount 0 if it can let any amount be paid
+     */
+    public void checkReplacing(long version, String currency, long amount, Runnable then) {
+        if (applies(exchange)) {
+            exchange.requireLevel(FeatureLevel.V0_8);
+            check(currency, amount, version, then);
+        } else {
+            then.run();
+        }
     }
 
-    public void check(String currency, long amount, Runnable then) {
-        KeyLimits limits = exchange.key().limits();
-        if (!limits.hasAllowance()) {
-            then.run();
-            return;
+    private void check(String currency, long amount, long version, Runnable then) {
+        Approval approval = exchange.approval();
+        if (approval == null) {
+            claim(saved(currency, amount, version), then);
+        } else if (approval.request().covers(currency, amount, version)) {
+            var aim = new ApprovalCommand.Aim(approval.request().id(), new Making.Target(shard.id(), subject));
+            exchange.write(home(exchange), PartTag.APPROVALS.address(ApprovalCommand.InRound.of(approval, aim)), _ -> {
+                exchange.carry(approval.permitFor(subject));
+                then.run();
+            });
+        } else {
+            throw Problem.conflict("request_outdated", "what it would change has changed since; send the request anew");
         }
-        long daily = mayHaveLostCounts() ? 0 : limits.dailyAmounts().getOrDefault(currency, 0L);
+    }
+
+    private void claim(SavedRequest request, Runnable then) {
+        KeyLimits limits = exchange.key().limits();
+        long attempt = exchange.placement().featureLevel().atLeast(FeatureLevel.V0_8)
+                ? exchange.reactor().loop().random().nextLong() | 1
+                : 0;
         var claim = new ApprovalCommand.Claim(
-                saved(currency, amount),
+                request,
                 Requesters.of(exchange),
-                limits.thresholds().getOrDefault(currency, Long.MAX_VALUE),
-                daily);
+                limits.thresholds().getOrDefault(request.currency(), Long.MAX_VALUE),
+                mayHaveLostCounts() ? 0 : limits.dailyAmounts().getOrDefault(request.currency(), 0L),
+                attempt);
         exchange.write(home(exchange), PartTag.APPROVALS.address(claim), answer -> {
             if (answer.flag()) {
                 requireCompleted(Approval.read(answer));
+            } else if (attempt != 0) {
+                exchange.undoIfTurnedAway(
+                        home(exchange),
+                        PartTag.APPROVALS.address(new ApprovalCommand.Unclaim(request, exchange.keyName(), attempt)));
             }
             then.run();
         });
@@ -90,7 +131,7 @@ public record Allowance(Exchange exchange) {
                 exchange.placement(), exchange.reactor().loop().wallMs() - DAY_MS);
     }
 
-    private SavedRequest saved(String currency, long amount) {
+    private SavedRequest saved(String currency, long amount, long version) {
         byte[] body = exchange.request().body();
         String era = Objects.requireNonNullElse(exchange.request().headers().get(Problem.ERA_HEADER), "");
         return new SavedRequest(
@@ -99,7 +140,8 @@ public record Allowance(Exchange exchange) {
                 body.length == 0 ? "" : SORTING.writeValueAsString(SORTING.readTree(body)),
                 era.equals(Era.of(exchange.placement())) ? era : "",
                 currency,
-                amount);
+                amount,
+                version);
     }
 
     private void requireCompleted(Approval needed) {
@@ -110,8 +152,9 @@ public record Allowance(Exchange exchange) {
             case AWAITING_APPROVAL ->
                 why(needed.cause()) + ", so it is saved as " + id + ", and does nothing until another key approves it";
             case APPROVED ->
-                "it is approved as " + id + ", but may not be made yet; its approver must send the approval again";
-            case FAILED -> "it was approved, and then refused with " + needed.error() + again;
+                "it is approved as " + id
+                        + ", but may not be made yet; its approver must send the approval again, or reject it";
+            case FAILED -> "it was approved, and then failed with " + needed.error() + again;
             case REJECTED -> "the key " + needed.decider().key() + " rejected it" + again;
             case EXPIRED -> "nobody approved it in time" + again;
         };
@@ -149,20 +192,5 @@ public record Allowance(Exchange exchange) {
 
     public static Shard home(Exchange exchange) {
         return exchange.placement().shards(ShardKinds.LEDGER).get(Finance.HOME);
-    }
-
-    /** Makes an approved request through its own handler, so that it meets every rule as that stands now. */
-    public void carryOut(Approval approved, Route route, Consumer<Response> then) {
-        SavedRequest saved = approved.request();
-        Headers headers = Headers.of(
-                Problem.ERA_HEADER,
-                saved.era(),
-                SeenVersion.HEADER,
-                Long.toString(exchange.placement().version()));
-        Exchange inner = exchange.onBehalfOf(
-                approved.requester().approvedBy(approved.decider().key()),
-                new Request(saved.method(), saved.path(), headers, saved.body().getBytes(UTF_8)),
-                then);
-        inner.serve(() -> route.handler().accept(inner));
     }
 }

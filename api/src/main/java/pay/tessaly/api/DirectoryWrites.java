@@ -70,7 +70,7 @@ public record DirectoryWrites(Exchange exchange, @Nullable String subject, Strin
      * @param changes may throw a refusal
      */
     public void revise(String prefix, Function<Placement, Map<String, String>> changes, Runnable then) {
-        revise(exchange.identity(step.isEmpty() ? prefix : step), prefix, changes, MAX_REVISIONS, then);
+        revise(RequestId.of(exchange, step.isEmpty() ? prefix : step), prefix, changes, MAX_REVISIONS, then);
     }
 
     private void revise(
@@ -123,7 +123,7 @@ public record DirectoryWrites(Exchange exchange, @Nullable String subject, Strin
     }
 
     public void setState(String node, Member.State state, Runnable then) {
-        long id = exchange.identity(node);
+        long id = RequestId.of(exchange, node);
         Dated act = act(id);
         Map<String, String> named = act == null ? Map.of() : Map.of(act.id(), SettingActs.valueOf(act));
         var order = new DirectoryCommand.SetState(id, node, state, named);

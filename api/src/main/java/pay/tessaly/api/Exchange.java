@@ -2,7 +2,6 @@ package pay.tessaly.api;
 
 import static java.util.Objects.requireNonNull;
 
-import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,9 +14,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
-import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.base.Sha256;
 import pay.tessaly.cluster.directory.SettingsReach;
 import pay.tessaly.cluster.gather.ShardSurvey;
 import pay.tessaly.cluster.placement.Placement;
@@ -40,7 +37,8 @@ import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Responder;
 import pay.tessaly.http.Response;
-import pay.tessaly.money.saga.Requester;
+import pay.tessaly.money.approval.Approval;
+import pay.tessaly.money.part.Permit;
 import pay.tessaly.money.saga.Verdict;
 
 /** One request on its way to an answer. It stays on the reactor that it came in on. */
@@ -49,7 +47,6 @@ public final class Exchange {
     private static final Response AT_CAPACITY_RESPONSE = Problem.of(AT_CAPACITY).toResponse();
 
     private static final long CONFIRMATION_POLL_MS = 25;
-    private static final String REQUEST_ID = "tpay-request-id";
 
     private final Reactor reactor;
     private final Consumer<Response> respond;
@@ -73,7 +70,9 @@ public final class Exchange {
 
     private RequestLog.@Nullable Counted route;
     private @Nullable ApiKey key;
-    private @Nullable Requester approved;
+    private @Nullable Approval approval;
+    private @Nullable Permit permit;
+    private @Nullable Consumer<Runnable> undo;
     private @Nullable QueueShare newWork;
     private ReadBudget.@Nullable Reservation reservation;
     private Request request;
@@ -151,19 +150,31 @@ public final class Exchange {
         }
     }
 
-    /** An approved request, to be made in its requester's name and with none of their limits. */
-    Exchange onBehalfOf(Requester requester, Request saved, Consumer<Response> then) {
+    /** An approved request, to be made in its requester's name. In place of their limits, it is held to its approval. */
+    Exchange onBehalfOf(Approval approved, Request saved, Consumer<Response> then) {
         var other = new Exchange(
                 reactor, saved, answer -> run(() -> then.accept(answer)), log, admission, survey, reach, budget, seal);
-        other.key = new ApiKey(requester.key(), key().scope(), "", 0, ApiKey.State.LIVE, KeyLimits.NONE);
-        other.approved = requester;
+        other.key = new ApiKey(approved.requester().key(), key().scope(), "", 0, ApiKey.State.LIVE, KeyLimits.NONE);
+        other.approval = approved;
         return other;
     }
 
     /** Null unless this is made {@link #onBehalfOf} someone. */
-    @Nullable
-    Requester approved() {
-        return approved;
+    public @Nullable Approval approval() {
+        return approval;
+    }
+
+    /** Its commands from here on make one change between them. */
+    void carry(Permit given) {
+        permit = given;
+    }
+
+    /** Its one effect so far is taken back by this command if the rest gets 429 or 503, which can then be the answer. */
+    void undoIfTurnedAway(Shard shard, Encodable command) {
+        undo = then -> reactor.router().write(shard.id(), command, answer -> {
+            effects -= answer instanceof Answer.Ok ? 1 : 0;
+            run(then);
+        });
     }
 
     public Seal seal() {
@@ -182,23 +193,6 @@ public final class Exchange {
     /** Never reused. It is {@code admin} for {@code TPAY_ADMIN_KEY}, and empty if no key was checked. */
     public String keyName() {
         return key == null ? "" : key.name();
-    }
-
-    /**
-     * A number that all copies of this request share if they have a {@code Tpay-Request-Id}, and that no other request has. All of
-     * the request but its wait counts, so a caller who uses one id for two requests loses neither.
-     */
-    public long identity(String purpose) {
-        String given = request.headers().get(REQUEST_ID);
-        if (given == null) {
-            return reactor.loop().random().nextLong();
-        }
-        Encoder all = new Encoder()
-                .text(given)
-                .text(request.method())
-                .text(request.target().replaceFirst("\\?wait=.*", ""));
-        all.bytes(request.body()).text(purpose);
-        return ByteBuffer.wrap(Sha256.newDigest().digest(all.toBytes())).getLong();
     }
 
     public boolean isRead() {
@@ -301,12 +295,13 @@ public final class Exchange {
             Runnable ifPutOff,
             Consumer<Answer> then) {
         effects++;
+        Encodable whole = permit == null ? command : permit.on(command);
         reactor.router()
                 .write(
                         shard,
                         span == null || shard == Shard.DIRECTORY_ID
-                                ? command
-                                : Traced.of(placement(), List.of(span.context()), command),
+                                ? whole
+                                : Traced.of(placement(), List.of(span.context()), whole),
                         changedNothing,
                         ifPutOff,
                         answer -> run(() -> {
@@ -333,7 +328,7 @@ public final class Exchange {
     }
 
     /** Stricter than {@link #hasCurrentSettings}, for which most nodes may vouch while the directory decides without them. */
-    boolean hearsFromDirectory() {
+    public boolean hearsFromDirectory() {
         return reactor.view().settings().reachesDirectory(startedMs);
     }
 
@@ -543,7 +538,14 @@ public final class Exchange {
     }
 
     private void refuse(Problem problem, Response response) {
-        if (effects > 0 && (problem.status() == 429 || problem.status() == 503)) {
+        boolean saysNothingIsSaved = problem.status() == 429 || problem.status() == 503;
+        Consumer<Runnable> undoing = undo;
+        if (effects == 1 && saysNothingIsSaved && undoing != null) {
+            undo = null;
+            undoing.accept(() -> refuse(problem, response));
+            return;
+        }
+        if (effects > 0 && saysNothingIsSaved) {
             refuse(new Problem(
                     504,
                     "outcome_unknown",

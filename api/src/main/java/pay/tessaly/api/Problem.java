@@ -151,6 +151,7 @@ public final class Problem extends RuntimeException {
                         422,
                         "exceeds_chargeback",
                         "fee, tax and platform_share add up to more than the seller still bears of this chargeback");
+            case SHARES_CHANGED -> conflict("shares_changed", "another request has just moved the shares; read them");
             case SHARES_FIXED ->
                 conflict(
                         "shares_fixed",
@@ -162,7 +163,7 @@ public final class Problem extends RuntimeException {
             case ALREADY_ALLOCATED -> conflict("already_allocated", "the chargeback was allocated with other amounts");
             case SELLER_NOT_IN_CHECKOUT -> invalid("seller or platform", "has no leg in this checkout");
             case BAD_CURSOR -> invalid("after", "is not a cursor that this cluster gave out");
-            case OTHER_AWAITS_APPROVAL, TOO_MANY_APPROVALS, OWN_REQUEST, ALREADY_DECIDED ->
+            case OTHER_AWAITS_APPROVAL, TOO_MANY_APPROVALS, OWN_REQUEST, ALREADY_DECIDED, PERMIT_SPENT ->
                 Allowance.problemOf(verdict);
             case SETTINGS_CHANGED, TOO_MANY_RESERVES, EXCEEDS_DEBT, DESTINATION_CHANGED, PAYOUT_OPEN ->
                 ofSeller(verdict);

@@ -6,6 +6,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
+import pay.tessaly.money.approval.Approval;
 import pay.tessaly.money.saga.Requester;
 import pay.tessaly.money.saga.Signature;
 
@@ -21,9 +22,9 @@ public final class Requesters {
 
     /** It has no actor while a node of an earlier release may have to read it. */
     public static Requester of(Exchange exchange) {
-        Requester approved = exchange.approved();
+        Approval approved = exchange.approval();
         if (approved != null) {
-            return approved;
+            return approved.requester().approvedBy(approved.decider().key());
         }
         String header = exchange.request().headers().get(ACTOR);
         return Requester.of(

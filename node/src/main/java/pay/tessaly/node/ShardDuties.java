@@ -6,6 +6,7 @@ import java.util.concurrent.Semaphore;
 import pay.tessaly.api.events.EventViews;
 import pay.tessaly.backoffice.audit.ApprovalDuty;
 import pay.tessaly.backoffice.audit.AuditDuty;
+import pay.tessaly.backoffice.audit.PermitDuty;
 import pay.tessaly.backoffice.events.DeliveryPositions;
 import pay.tessaly.backoffice.events.EventsDuty;
 import pay.tessaly.backoffice.events.Receiver;
@@ -105,7 +106,9 @@ record ShardDuties(
                         gateways.lineOn(site.reactor())),
                 new Verifier(site.reactor(), leader, site.shard().id(), verifying));
         return ofBothKinds(new LedgerLeader(site, stint, ledger, backOffice), stint)
-                .with(PartTag.APPROVALS, new ApprovalDuty(site.reactor().loop(), stint, state.part(Approvals.class)))
+                .with(
+                        PartTag.APPROVALS,
+                        new ApprovalDuty(site.reactor(), site.shard().id(), stint, state.part(Approvals.class)))
                 .with(
                         PartTag.RELEASES,
                         new ReleaseCourier(
@@ -127,6 +130,9 @@ record ShardDuties(
                 .with(
                         PartTag.AUDIT,
                         new AuditDuty(site.reactor(), site.shard().id(), stint, state.part(AuditLog.class)))
+                .with(
+                        PartTag.PERMITS,
+                        new PermitDuty(state.ownership(), site.shard().id()))
                 .with(PartTag.RECONCILIATION, reconciling.lead(stint, sagas))
                 .with(
                         PartTag.WEBHOOKS,

@@ -25,6 +25,7 @@ import pay.tessaly.money.part.AuditLog;
 import pay.tessaly.money.part.EnclosingHistory;
 import pay.tessaly.money.part.Part;
 import pay.tessaly.money.part.ShardState;
+import pay.tessaly.money.part.SpentPermits;
 import pay.tessaly.money.reconcile.CheckoutBooks;
 import pay.tessaly.money.reconcile.ReconciledSagas;
 import pay.tessaly.money.reconcile.Reconciliation;
@@ -59,6 +60,7 @@ public final class ShardStates {
                 new ReconciliationPart(checkouts.reconciliation()),
                 new DeliveryPositions(),
                 new AuditLog(history),
+                new SpentPermits(history),
                 new TransactionLog(history),
                 new StoredRuns(history),
                 new LaterSearches(history, ownership));
@@ -72,6 +74,7 @@ public final class ShardStates {
                 ledger.sagas(),
                 ledger.sagas().pending().untold(),
                 new Approvals(history),
+                new SpentPermits(history),
                 new ReconciliationPart(ledger.reconciliation()),
                 new DeliveryPositions(),
                 new AuditLog(history));

@@ -5,12 +5,16 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import pay.tessaly.api.Allowance;
 import pay.tessaly.api.ApiKey;
+import pay.tessaly.api.ApprovedRequest;
 import pay.tessaly.api.Exchange;
+import pay.tessaly.api.KeyLimits;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
@@ -18,14 +22,13 @@ import pay.tessaly.api.Scope;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
-import pay.tessaly.http.Response;
 import pay.tessaly.money.approval.Approval;
 import pay.tessaly.money.approval.ApprovalCommand;
 import pay.tessaly.money.approval.Approvals;
 import pay.tessaly.money.approval.SavedRequest;
 import pay.tessaly.money.part.PartTag;
+import pay.tessaly.money.saga.Requester;
 import pay.tessaly.money.saga.Verdict;
-import tools.jackson.databind.JsonNode;
 
 /**
  * Lists, approves and rejects what limited keys have asked for. An approver is any other key that could have made the same call.
@@ -48,15 +51,8 @@ public record ApprovalRoutes(Map<String, Route> guarded) {
                                 exchange -> routes.find(exchange, found -> answer(exchange, found)))
                         .alsoFor(Scope.SUPPORT),
                 routes.decision("approve", routes::approve),
-                routes.decision(
-                        "reject",
-                        (exchange, found) -> commit(
-                                exchange,
-                                new ApprovalCommand.Reject(found.request().id(), Requesters.of(exchange)))),
-                routes.decision("reopen", (exchange, found) -> {
-                    requireAmount(exchange, found.request());
-                    commit(exchange, new ApprovalCommand.Reopen(found.request().id(), Requesters.of(exchange)));
-                }));
+                routes.decision("reject", routes::reject),
+                routes.decision("reopen", ApprovalRoutes::reopen));
     }
 
     private Route decision(String verb, BiConsumer<Exchange, Approval> handler) {
@@ -114,59 +110,84 @@ public record ApprovalRoutes(Map<String, Route> guarded) {
         });
     }
 
-    private static void requireAmount(Exchange exchange, SavedRequest request) {
+    /** A refund's saved amount is only the platform's share, and a {@code max_amount} is for all of it. */
+    private static void requireAmount(KeyLimits limits, SavedRequest request) {
         if (request.amount() == 0) {
-            exchange.key().limits().requireNone("answer for a request that can let any amount be paid");
+            limits.requireNone("answer for a request that can let any amount be paid");
         } else {
-            exchange.key().limits().require(request.currency(), request.amount());
+            long stated = Json.MAPPER.readTree(request.body()).path("amount").asLong(0);
+            limits.require(request.currency(), Math.max(request.amount(), stated));
         }
     }
 
     /** The approval commits first, so nothing is ever made that a rejection could still overtake. */
     private void approve(Exchange exchange, Approval found) {
-        requireAmount(exchange, found.request());
-        if (found.status() == Approval.Status.AWAITING_APPROVAL
-                && ApiKey.revocation(found.requester().key()).in(exchange.placement())) {
-            throw Problem.conflict(
-                    "key_revoked", "the key that asked for this was revoked; reject it, and let another key reopen it");
+        requireAmount(exchange.key().limits(), found.request());
+        exchange.requireLevel(FeatureLevel.V0_8);
+        if (!exchange.hearsFromDirectory()) {
+            throw Problem.unavailable("this node can't reach the directory, which may have revoked the key that asked");
         }
-        var approve = new ApprovalCommand.Approve(found.request().id(), Requesters.of(exchange));
-        exchange.write(Allowance.home(exchange), PartTag.APPROVALS.address(approve), answer -> {
-            Approval now = Approval.read(answer);
-            if (now.status() == Approval.Status.APPROVED) {
-                new Allowance(exchange)
-                        .carryOut(
-                                now,
-                                routeOf(now),
-                                made -> commit(
-                                        exchange,
-                                        new ApprovalCommand.Finish(now.request().id(), errorIn(made))));
-            } else {
-                answer(exchange, now);
-            }
-        });
+        String id = found.request().id();
+        String unfit = Stream.of(found.requester(), found.decider())
+                .map(Requester::key)
+                .filter(name -> found.status().isOpen() && !name.isEmpty() && !mayAnswerFor(exchange, name, found))
+                .findFirst()
+                .orElse(null);
+        String why = "the key " + unfit + " is revoked, suspended or expired";
+        if (unfit == null) {
+            drive(exchange, found, new ApprovalCommand.Approve(id, Requesters.of(exchange)));
+        } else if (found.status() == Approval.Status.APPROVED) {
+            drive(exchange, found, new ApprovalCommand.GiveUp(id, "key_revoked " + why));
+        } else {
+            throw Problem.conflict("key_revoked", why + "; reject its request, and let another key reopen it");
+        }
     }
 
-    /** Empty for a success. It throws if the request may yet succeed. */
-    private static String errorIn(Response made) {
-        if (made.status() / 100 == 2) {
-            return "";
+    /** Whether the key still works. It throws if the request is beyond its {@code max_amount}, which release 0.7 could overlook. */
+    private static boolean mayAnswerFor(Exchange exchange, String name, Approval found) {
+        long wallMs = exchange.reactor().loop().wallMs();
+        Optional<ApiKey> working = Stream.concat(Stream.of(ApiKey.ROOT), ApiKey.all(exchange.placement()).stream())
+                .filter(key -> key.name().equals(name) && key.state() == ApiKey.State.LIVE && !key.isRetired(wallMs))
+                .findFirst();
+        if (found.request().amount() != 0) {
+            working.ifPresent(key -> requireAmount(key.limits(), found.request()));
         }
-        JsonNode problem = Json.MAPPER.readTree(made.body());
-        String detail = problem.path("detail").asString("");
-        if (made.status() >= 500 || made.status() == 429) {
-            throw new Problem(
-                    504,
-                    "outcome_unknown",
-                    "the approval is saved, but its request may not be made yet; send this again: " + detail);
-        }
-        return problem.path("code").asString("") + ' ' + detail;
+        return working.isPresent();
     }
 
-    private static void commit(Exchange exchange, ApprovalCommand command) {
+    private void reject(Exchange exchange, Approval found) {
+        var reject = new ApprovalCommand.Reject(found.request().id(), Requesters.of(exchange));
+        if (found.status() == Approval.Status.APPROVED) {
+            exchange.requireLevel(FeatureLevel.V0_8);
+        }
+        if (!exchange.placement().featureLevel().atLeast(FeatureLevel.V0_8)) {
+            commit(exchange, found, reject);
+            return;
+        }
+        new ApprovedRequest(exchange, routeOf(found), ended -> {
+                    if (ended.status() == Approval.Status.COMPLETED) {
+                        throw Problem.of(Verdict.ALREADY_DECIDED);
+                    }
+                    answer(exchange, ended);
+                })
+                .take(found, reject);
+    }
+
+    private static void reopen(Exchange exchange, Approval found) {
+        requireAmount(exchange.key().limits(), found.request());
+        commit(exchange, found, new ApprovalCommand.Reopen(found.request().id(), Requesters.of(exchange)));
+    }
+
+    private void drive(Exchange exchange, Approval found, ApprovalCommand.Step step) {
+        new ApprovedRequest(exchange, routeOf(found), ended -> answer(exchange, ended)).take(found, step);
+    }
+
+    /** For a step that makes no request. */
+    private static void commit(Exchange exchange, Approval found, ApprovalCommand.Step step) {
+        boolean hasRounds = exchange.placement().featureLevel().atLeast(FeatureLevel.V0_8);
         exchange.write(
                 Allowance.home(exchange),
-                PartTag.APPROVALS.address(command),
+                PartTag.APPROVALS.address(hasRounds ? ApprovalCommand.InRound.of(found, step) : step),
                 answer -> answer(exchange, Approval.read(answer)));
     }
 
@@ -192,10 +213,7 @@ public record ApprovalRoutes(Map<String, Route> guarded) {
         json.writeEndObject();
         Requesters.write(approval.requester(), json);
         json.writeStringProperty("created_at", Json.time(approval.createdAtMs()));
-        Json.optional(
-                json,
-                "expires_at",
-                approval.status() == Approval.Status.AWAITING_APPROVAL ? Json.time(approval.expiresAtMs()) : "");
+        Json.optional(json, "expires_at", approval.status().isOpen() ? Json.time(approval.expiresAtMs()) : "");
         Json.optional(json, "decided_by", approval.decider().key());
         Json.optional(json, "decider_actor", approval.decider().actor());
         if (!approval.error().isEmpty()) {

@@ -71,9 +71,8 @@ public final class AdjustmentRoutes {
                 adjustment.reason(),
                 saved -> requireNonNull(PlacedEntry.read(saved).posted().entry().adjustment())
                         .reason(),
-                () -> new Allowance(exchange)
+                () -> new Allowance(exchange, shard)
                         .checkIfNew(
-                                shard,
                                 new Query.OfFinance(Subject.ADJUSTMENT.of(seller, id)),
                                 entry.currency(),
                                 amount.amount(),

@@ -66,9 +66,8 @@ public record DebtRoutes(EntryKind kind, FinanceQuery.Subject subject) {
                 id,
                 reason,
                 saved -> DebtSettlement.read(saved).reason(),
-                () -> new Allowance(exchange)
-                        .checkIfNew(
-                                shard, new Query.OfFinance(subject.of(seller, id)), entry.currency(), amount, save));
+                () -> new Allowance(exchange, shard)
+                        .checkIfNew(new Query.OfFinance(subject.of(seller, id)), entry.currency(), amount, save));
     }
 
     private void read(Exchange exchange) {

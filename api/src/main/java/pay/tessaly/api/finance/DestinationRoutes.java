@@ -2,7 +2,6 @@ package pay.tessaly.api.finance;
 
 import java.util.List;
 import java.util.Set;
-import pay.tessaly.api.Allowance;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Requesters;
@@ -11,9 +10,13 @@ import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Scope;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.json.Json;
+import pay.tessaly.engine.query.Query;
 import pay.tessaly.money.ledger.Destination;
 import pay.tessaly.money.ledger.LedgerCommand;
+import pay.tessaly.money.saga.Verdict;
 import pay.tessaly.money.statement.LedgerQuery;
 
 /**
@@ -37,11 +40,25 @@ public final class DestinationRoutes {
         Fields body = exchange.body(Set.of("account", "if_version"));
         var set = new LedgerCommand.SetDestination(
                 seller, body.id("account"), body.whole("if_version", 0, Integer.MAX_VALUE, 0), exchange.keyName());
-        new Allowance(exchange)
-                .requireApproval(() -> exchange.write(
-                        Ledgers.of(exchange, seller),
-                        Requesters.signWithRequest(exchange, set),
-                        answer -> show(exchange, seller, answer)));
+        Shard shard = Ledgers.of(exchange, seller);
+        var find = new Query.OfLedger(new LedgerQuery.DestinationOf(seller));
+        exchange.reactor()
+                .router()
+                .read(shard.id(), find, 0, answer -> exchange.run(() -> change(exchange, shard, set, answer)));
+    }
+
+    private static void change(Exchange exchange, Shard shard, LedgerCommand.SetDestination set, Answer found) {
+        Destination known =
+                TaxWithdrawal.verdict(found) == Verdict.NOT_FOUND ? null : Destination.read(Exchange.open(found));
+        new VersionedChange(exchange, shard, set.ifVersion(), Verdict.DESTINATION_CHANGED)
+                .make(
+                        known == null ? 0 : known.version(),
+                        known != null && known.account().equals(set.account()),
+                        () -> show(exchange, set.seller(), Exchange.open(found)),
+                        () -> exchange.write(
+                                shard,
+                                Requesters.signWithRequest(exchange, set),
+                                saved -> show(exchange, set.seller(), saved)));
     }
 
     private static void read(Exchange exchange) {

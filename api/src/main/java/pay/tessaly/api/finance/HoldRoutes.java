@@ -82,7 +82,7 @@ public record HoldRoutes(boolean forAll) {
     }
 
     private void onceAllowed(Exchange exchange, FinanceQuery find, Runnable then) {
-        if (!exchange.key().limits().hasAllowance()) {
+        if (!Allowance.applies(exchange)) {
             then.run();
             return;
         }
@@ -90,7 +90,8 @@ public record HoldRoutes(boolean forAll) {
             if (Hold.read(hold).released()) {
                 then.run();
             } else {
-                new Allowance(exchange).requireApproval(then);
+                // A hold in force has only one version, since its id is never used again.
+                new Allowance(exchange, shard(exchange)).checkReplacing(1, "", 0, then);
             }
         });
     }

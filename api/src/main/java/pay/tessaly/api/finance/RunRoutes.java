@@ -84,8 +84,8 @@ public final class RunRoutes {
     }
 
     private static void onceAllowed(Exchange exchange, FinanceQuery find, Terms terms, Runnable then) {
-        new Allowance(exchange)
-                .checkIfNew(Ledgers.home(exchange), new Query.OfFinance(find), terms.currency(), 0, then);
+        new Allowance(exchange, Ledgers.home(exchange))
+                .checkIfNew(new Query.OfFinance(find), terms.currency(), 0, then);
     }
 
     private static void requirePayer(Exchange exchange, Terms terms) {

@@ -2,14 +2,14 @@ package pay.tessaly.api.finance;
 
 import java.util.List;
 import java.util.Set;
-import pay.tessaly.api.Allowance;
+import java.util.function.Consumer;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Scope;
-import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.money.finance.FinanceCommand;
@@ -17,6 +17,7 @@ import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.finance.SellerSettings;
 import pay.tessaly.money.finance.SellerTerms;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.saga.Verdict;
 
 /**
  * A seller's reserve, balance to keep, payout group and block on debt. A key with an allowance needs approval even for the first,
@@ -47,23 +48,34 @@ public final class SettingsRoutes {
                 body.flag("block_if_in_debt"));
         var set = new FinanceCommand.SetSettings(
                 seller, terms, body.whole("if_version", 0, Integer.MAX_VALUE, 0), Requesters.of(exchange));
-        new Allowance(exchange)
-                .requireApproval(() ->
-                        Ledgers.write(exchange, Ledgers.of(exchange, seller), set, answer -> answer(exchange, answer)));
+        Shard shard = Ledgers.of(exchange, seller);
+        find(
+                exchange,
+                seller,
+                known -> new VersionedChange(exchange, shard, set.ifVersion(), Verdict.SETTINGS_CHANGED)
+                        .make(
+                                known.version(),
+                                known.terms().equals(terms),
+                                () -> answer(exchange, known),
+                                () -> Ledgers.write(
+                                        exchange, shard, set, saved -> answer(exchange, SellerSettings.read(saved)))));
     }
 
     private static void read(Exchange exchange) {
         exchange.requireLevel(FeatureLevel.V0_7);
-        String seller = exchange.id(3, "seller");
+        find(exchange, exchange.id(3, "seller"), known -> answer(exchange, known));
+    }
+
+    private static void find(Exchange exchange, String seller, Consumer<SellerSettings> then) {
         Ledgers.ask(
                 exchange,
                 Ledgers.of(exchange, seller),
                 FinanceQuery.Subject.SETTINGS.of(seller, ""),
-                answer -> answer(exchange, answer));
+                answer -> then.accept(SellerSettings.read(answer)));
     }
 
-    private static void answer(Exchange exchange, Decoder answer) {
-        exchange.json(200, json -> show(SellerSettings.read(answer), json));
+    private static void answer(Exchange exchange, SellerSettings settings) {
+        exchange.json(200, json -> show(settings, json));
     }
 
     public static void show(SellerSettings settings, JsonBuffer json) {

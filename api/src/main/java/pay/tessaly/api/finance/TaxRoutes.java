@@ -49,13 +49,8 @@ public final class TaxRoutes {
                 .check(
                         () -> new CardCheck(exchange).newlyChecked("id", id),
                         _ -> true,
-                        () -> new Allowance(exchange)
-                                .checkIfNew(
-                                        Ledgers.home(exchange),
-                                        find,
-                                        currency,
-                                        amount,
-                                        () -> remit(exchange, id, currency, amount)));
+                        () -> new Allowance(exchange, Ledgers.home(exchange))
+                                .checkIfNew(find, currency, amount, () -> remit(exchange, id, currency, amount)));
     }
 
     private static void remit(Exchange exchange, String id, String currency, long amount) {

@@ -6,6 +6,7 @@ import java.util.stream.IntStream;
 import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
+import pay.tessaly.api.RequestId;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Route.Trait;
@@ -77,7 +78,7 @@ public final class LegRoutes {
                 body.whole("fee", 0, Split.MAX_AMOUNT, LegTerms.UNSET),
                 body.whole("tax", 0, Split.MAX_AMOUNT, LegTerms.UNSET),
                 body.has("id") ? body.id("id") : "",
-                mayBeOneOfTwo ? exchange.identity("capture") >>> 1 : 0);
+                mayBeOneOfTwo ? RequestId.of(exchange, "capture") >>> 1 : 0);
     }
 
     private static void cancel(Exchange exchange) {

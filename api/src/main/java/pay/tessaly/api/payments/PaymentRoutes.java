@@ -3,6 +3,7 @@ package pay.tessaly.api.payments;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import pay.tessaly.api.Allowance;
 import pay.tessaly.api.AttemptsJson;
 import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Exchange;
@@ -220,7 +221,7 @@ public final class PaymentRoutes {
     private static void checkGoodwill(
             Exchange exchange, SagaCall<Refund> call, CheckoutCommand.AskRefund asked, Runnable then) {
         long goodwill = asked.allocation().platformShare();
-        if (goodwill == 0 || !exchange.key().limits().hasAllowance()) {
+        if (goodwill == 0 || !Allowance.applies(exchange)) {
             then.run();
             return;
         }

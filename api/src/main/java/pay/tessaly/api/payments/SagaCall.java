@@ -133,7 +133,8 @@ final class SagaCall<S extends Saga> {
 
     /** See {@link Allowance#checkIfNew}. */
     void checkAllowance(String currency, long amount, Runnable then) {
-        new Allowance(exchange).checkIfNew(shard, new Query.Find(key, Query.Until.NOW, 0), currency, amount, then);
+        new Allowance(exchange, shard, Saga.ownerOf(key))
+                .checkIfNew(new Query.Find(key, Query.Until.NOW, 0), currency, amount, then);
     }
 
     void write(Command command) {

@@ -86,9 +86,8 @@ public final class AllocationRoutes {
             }
             boolean wasLost = !RecoveryStage.of(exchange.placement()).hasResumed()
                     || (disputed > 0 && RecoveryStage.hasOutwaited(exchange.placement()));
-            new Allowance(exchange)
+            new Allowance(exchange, ownerOf(fact, exchange), fact.checkout())
                     .checkIfNew(
-                            ownerOf(fact, exchange),
                             allocationOf(borne),
                             chargeback.currency(),
                             moved.amount(),

@@ -11,6 +11,7 @@ import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Requesters;
 import pay.tessaly.api.RulesForNew;
+import pay.tessaly.api.SingleChange;
 import pay.tessaly.api.Valid;
 import pay.tessaly.backoffice.reconcile.ReconcileQuery;
 import pay.tessaly.base.Decoder;
@@ -85,8 +86,8 @@ final class BreakResolution {
     }
 
     private void requireBreak() {
-        // A break's id never changes, nor does an unknown row's break while it is open. So this still holds at the
-        // commit.
+        // The command names the version that is read here, and an unknown row's break doesn't change while it is open.
+        // So this still holds at the commit.
         exchange.read(id.shard(), new ReconcileQuery.FindBreak(id.number()), answer -> {
             Break found = id.require(breakIn(answer));
             if (moves(direction)
@@ -106,29 +107,42 @@ final class BreakResolution {
             }
             moved.forEach(exchange.key().limits()::require);
             moved.values().removeIf(sum -> sum == 0);
-            if (!found.isOpen() || moved.isEmpty()) {
-                save();
+            var allowance = new Allowance(exchange, id.shard(), found.subject());
+            Runnable save = () -> save(allowance, found.version());
+            if (!found.isOpen() || (version != 0 && version != found.version())) {
+                answer(found, version);
+            } else if (moved.isEmpty() && exchange.approval() == null) {
+                save.run();
             } else if (moved.size() == 1) {
-                moved.forEach((code, sum) -> new Allowance(exchange).check(code, sum, this::save));
+                moved.forEach((code, sum) -> allowance.checkReplacing(found.version(), code, sum, save));
             } else {
-                new Allowance(exchange).requireApproval(this::save);
+                allowance.checkReplacing(found.version(), "", 0, save);
             }
         });
     }
 
-    private void save() {
+    private void save(Allowance allowance, int seenVersion) {
         String keyName = exchange.keyName();
         ReconcileCommand command = direction == null
-                ? new ReconcileCommand.Resolve(id.number(), keyName, how, note, version)
+                ? new ReconcileCommand.Resolve(id.number(), keyName, how, note, seenVersion)
                 : new ReconcileCommand.ResolveUnknown(id.number(), keyName, how, note, direction, currency, amount);
-        exchange.write(
-                id.shard(), Requesters.signWithRequest(exchange, PartTag.RECONCILIATION.address(command)), answer -> {
-                    requireResolvedAsAsked(Break.read(answer));
-                    BreakRoutes.show(exchange, id, MAX_POSTING_POLLS);
-                });
+        SingleChange.write(
+                allowance,
+                Requesters.signWithRequest(exchange, PartTag.RECONCILIATION.address(command)),
+                saved -> answer(Break.read(saved), seenVersion),
+                this::show);
     }
 
-    private void requireResolvedAsAsked(Break now) {
+    private void answer(Break now, int seenVersion) {
+        requireResolvedAsAsked(now, seenVersion);
+        show();
+    }
+
+    private void show() {
+        BreakRoutes.show(exchange, id, MAX_POSTING_POLLS);
+    }
+
+    private void requireResolvedAsAsked(Break now, int seenVersion) {
         boolean isUnknown = now.difference().cause() == Difference.Cause.UNKNOWN_ROW;
         if (isUnknown != (direction != null)) {
             throw body.invalid(
@@ -138,7 +152,7 @@ final class BreakResolution {
             // The row is a failure that is booked, so its money has moved once, whichever way the caller says.
             return;
         }
-        if (now.isOpen() && version != 0 && now.version() != version) {
+        if (now.isOpen() && seenVersion != 0 && now.version() != seenVersion) {
             throw new Problem(409, "break_changed", "the break has changed since that version; look at it again");
         }
         if (now.isOpen()) {

@@ -10,12 +10,15 @@ import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Trait;
 import pay.tessaly.api.Scope;
+import pay.tessaly.api.SingleChange;
+import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.DisputeShares;
 import pay.tessaly.money.checkout.LegShare;
 import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.journal.Party;
 import pay.tessaly.money.reconcile.Booked;
 
 /** Reads and changes which legs bear a chargeback of an order's one capture. */
@@ -27,6 +30,21 @@ public final class ShareRoutes {
                     .alsoFor(Scope.ADJUSTMENTS)
                     .that(Trait.CHECKS_AMOUNT, Trait.CHECKS_ALLOWANCE),
             new Route("GET", PATH, Route.Access.READ, ShareRoutes::read));
+
+    /** @param version 0 at a shard below V0_8 */
+    private record Shares(List<LegShare> legs, boolean isPosting, long version) {
+        static Shares read(Decoder in) {
+            return new Shares(in.list(LegShare::read), in.flag(), in.remaining() > 0 ? in.number() : 0);
+        }
+
+        boolean are(List<LegShare> asked) {
+            return asked.size() == legs.size()
+                    && legs.stream()
+                            .allMatch(leg -> asked.stream()
+                                    .anyMatch(each -> each.amount() == leg.amount()
+                                            && Party.isCalled(leg.seller(), each.seller())));
+        }
+    }
 
     private ShareRoutes() {}
 
@@ -41,14 +59,34 @@ public final class ShareRoutes {
         AllocationRoutes.findChargeback(exchange, fact -> {
             requireShared(fact);
             exchange.key().limits().require(fact.currency(), fact.amount());
-            var asked =
-                    new CheckoutCommand.Divide(fact.checkout(), fact.movement().id(), shares);
-            Runnable divide = () -> exchange.write(
+            exchange.read(
                     AllocationRoutes.ownerOf(fact, exchange),
-                    Requesters.sign(exchange, asked),
-                    _ -> showOncePosted(exchange, fact, AllocationRoutes.POLLS));
-            new Allowance(exchange).check(fact.currency(), fact.amount(), divide);
+                    sharesOf(fact),
+                    known -> replace(exchange, fact, Shares.read(known), shares));
         });
+    }
+
+    /** The command names the version that was read, so one that is held up inside the cluster undoes nothing. */
+    private static void replace(Exchange exchange, Booked fact, Shares known, List<LegShare> shares) {
+        Runnable show = () -> showOncePosted(exchange, fact, AllocationRoutes.POLLS);
+        if (Allowance.applies(exchange) && known.version == 0) {
+            throw Problem.unavailable("this needs every node to run release 0.8 or later");
+        }
+        var allowance = new Allowance(exchange, AllocationRoutes.ownerOf(fact, exchange), fact.checkout());
+        var asked = new CheckoutCommand.Divide(fact.checkout(), fact.movement().id(), shares, known.version);
+        Runnable divide = () -> SingleChange.write(allowance, Requesters.sign(exchange, asked), _ -> show.run(), show);
+        if (!known.are(shares)) {
+            allowance.checkReplacing(known.version, fact.currency(), fact.amount(), divide);
+        } else if (Allowance.applies(exchange)) {
+            show.run();
+        } else {
+            // This spends the request's permit, in case an earlier copy is still on its way.
+            divide.run();
+        }
+    }
+
+    private static Query sharesOf(Booked fact) {
+        return new Query.Find(DisputeShares.key(fact.checkout(), fact.movement().id()), Query.Until.NOW, 0);
     }
 
     private static void read(Exchange exchange) {
@@ -67,12 +105,10 @@ public final class ShareRoutes {
 
     /** So a balance that is read afterwards agrees with the shares. */
     private static void showOncePosted(Exchange exchange, Booked fact, int pollsLeft) {
-        var query = new Query.Find(
-                DisputeShares.key(fact.checkout(), fact.movement().id()), Query.Until.NOW, 0);
-        exchange.read(AllocationRoutes.ownerOf(fact, exchange), query, answer -> {
-            List<LegShare> shares = answer.list(LegShare::read);
-            if (!answer.flag()) {
-                exchange.json(200, json -> LateFactRoute.writeLegs(shares, json));
+        exchange.read(AllocationRoutes.ownerOf(fact, exchange), sharesOf(fact), answer -> {
+            Shares shares = Shares.read(answer);
+            if (!shares.isPosting) {
+                exchange.json(200, json -> LateFactRoute.writeLegs(shares.legs, json));
             } else if (pollsLeft > 0) {
                 exchange.reactor()
                         .loop()

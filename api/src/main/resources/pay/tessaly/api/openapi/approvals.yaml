@@ -16,6 +16,7 @@ calls:
   POST /v1/approvals/{id}/reject:
     operationId: reject
     summary: Reject a request, or withdraw your own
+    description: One that is approved and not yet made ends as `failed`, with the `error_code` `withdrawn`.
     answers: {200: Approval}
   POST /v1/approvals/{id}/reopen:
     operationId: reopen

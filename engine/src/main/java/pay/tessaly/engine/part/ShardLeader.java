@@ -16,6 +16,7 @@ import pay.tessaly.engine.trace.SpanContext;
 import pay.tessaly.engine.trace.Traced;
 import pay.tessaly.engine.trace.Tracer;
 import pay.tessaly.money.part.PartTag;
+import pay.tessaly.money.part.Permit;
 import pay.tessaly.money.part.ShardState;
 import pay.tessaly.money.saga.Effect;
 
@@ -160,6 +161,9 @@ public final class ShardLeader implements LeaderRole {
     }
 
     private Decision decide(Decoder command) {
+        if (Permit.isNext(command) && !exists(PartTag.PERMITS)) {
+            return new Decision.AnswerNow(tooNew(PartTag.PERMITS.since()));
+        }
         Decoder body = state.history().encloses() ? command.fork() : command;
         PartTag tag = PartTag.take(body);
         if (duties == null

@@ -4,6 +4,7 @@ import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.money.part.Permit;
 import pay.tessaly.money.saga.Requester;
 
 /**
@@ -38,7 +39,7 @@ public record Approval(
         /** The request is being made, and may have been. */
         APPROVED,
         COMPLETED,
-        /** It was approved, and then refused like any request. */
+        /** It was approved, and then refused, withdrawn or left too long. Nothing was made, or will be. */
         FAILED,
         REJECTED,
         EXPIRED;
@@ -62,8 +63,18 @@ public record Approval(
         return createdAtMs + LIFE_MS;
     }
 
-    boolean isOverdue(long nowMs) {
-        return status == Status.AWAITING_APPROVAL && nowMs >= expiresAtMs();
+    public boolean isOverdue(long nowMs) {
+        return status.isOpen() && nowMs >= expiresAtMs();
+    }
+
+    /** Tells it from what it was before it was reopened. */
+    public long round() {
+        return createdAtMs;
+    }
+
+    /** Under which its request is made. */
+    public Permit permitFor(String subject) {
+        return new Permit(subject, request.id() + '@' + round());
     }
 
     /** Whether this is the key or the person who asked. Actors aren't verified, so the second only prevents a mistake. */

@@ -4,12 +4,15 @@ import static java.util.Objects.requireNonNull;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.function.Function;
+import java.util.TreeMap;
+import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.part.Part;
 import pay.tessaly.money.part.PartTag;
@@ -32,9 +35,16 @@ public final class Approvals implements Part {
     /** One key can't fill the list for all others. */
     public static final int MAX_OPEN_OF_A_KEY = 100;
 
+    private static final String WITHDRAWN = "withdrawn ";
+
     private final ShardHistory history;
     private final Spending spending;
     private final Map<String, Approval> open = new LinkedHashMap<>();
+
+    /** From V0_8, one for each that is approved. */
+    private final Map<String, Making> makings = new TreeMap<>();
+
+    private FeatureLevel level = FeatureLevel.V0_2;
 
     public Approvals(ShardHistory history) {
         this.history = history;
@@ -42,33 +52,95 @@ public final class Approvals implements Part {
     }
 
     @Override
+    public void upgrade(FeatureLevel next) {
+        level = next;
+        if (hasPermits()) {
+            open.forEach((id, each) -> {
+                if (each.status() == Approval.Status.APPROVED) {
+                    makings.putIfAbsent(id, Making.UNTRACED);
+                }
+            });
+        }
+    }
+
+    public FeatureLevel level() {
+        return level;
+    }
+
+    private boolean hasPermits() {
+        return level.atLeast(FeatureLevel.V0_8);
+    }
+
+    @Override
     public Reply apply(Decoder in, long nowMs, Effects effects) {
-        overdue(nowMs)
-                .toList()
-                .forEach(each -> save(each.become(Approval.Status.EXPIRED, Requester.UNKNOWN, "", nowMs)));
+        overdue(nowMs).toList().forEach(each -> expire(each, nowMs));
         return switch (ApprovalCommand.read(in)) {
             case ApprovalCommand.Claim claim -> claim(claim, nowMs, effects);
-            case ApprovalCommand.Approve(String id, Requester by) ->
-                change(id, found -> approve(found, by, nowMs, effects));
-            case ApprovalCommand.Reject(String id, Requester by) ->
-                change(id, found -> reject(found, by, nowMs, effects));
-            case ApprovalCommand.Reopen(String id, Requester by) ->
-                change(id, found -> reopen(found, by, nowMs, effects));
-            case ApprovalCommand.Finish(String id, String error) -> change(id, found -> finish(found, error, nowMs));
+            case ApprovalCommand.Unclaim(SavedRequest request, String key, long attempt) -> {
+                spending.uncount(request, key, attempt);
+                yield Verdict.OK;
+            }
+            case ApprovalCommand.InRound(long round, ApprovalCommand.Step step) ->
+                take(step, found -> found.round() == round || isReopened(step, found), nowMs, effects);
+            case ApprovalCommand.Step step -> take(step, _ -> true, nowMs, effects);
             case ApprovalCommand.ExpireOverdue() -> Verdict.OK;
         };
     }
 
-    private Reply change(String id, Function<Approval, Verdict> step) {
-        Approval found = find(id);
-        Verdict verdict = found == null ? Verdict.NOT_FOUND : step.apply(found);
-        return verdict == Verdict.OK ? show(id) : verdict;
+    /** The second copy of a reopening finds the next round, and has nothing left to do. */
+    private static boolean isReopened(ApprovalCommand.Step step, Approval found) {
+        return step instanceof ApprovalCommand.Reopen && found.status() == Approval.Status.AWAITING_APPROVAL;
+    }
+
+    private void expire(Approval overdue, long nowMs) {
+        if (overdue.status() == Approval.Status.APPROVED) {
+            giveUp(overdue, "expired it wasn't made within seven days of the request", Requester.UNKNOWN);
+        } else {
+            save(overdue.become(Approval.Status.EXPIRED, Requester.UNKNOWN, "", nowMs));
+        }
+    }
+
+    private Reply take(ApprovalCommand.Step step, Predicate<Approval> isAsSeen, long nowMs, Effects effects) {
+        Approval found = find(step.id());
+        if (found == null) {
+            return Verdict.NOT_FOUND;
+        }
+        Verdict verdict = isAsSeen.test(found) ? take(step, found, nowMs, effects) : Verdict.ALREADY_DECIDED;
+        if (verdict != Verdict.OK) {
+            return verdict;
+        }
+        Approval now = requireNonNull(find(step.id()));
+        Making making = makings.get(step.id());
+        return Reply.of(out -> {
+            now.write(out);
+            if (making != null) {
+                making.write(out);
+            }
+        });
+    }
+
+    private Verdict take(ApprovalCommand.Step step, Approval found, long nowMs, Effects effects) {
+        return switch (step) {
+            case ApprovalCommand.Approve(String _, Requester by) -> approve(found, by, nowMs, effects);
+            case ApprovalCommand.Reject(String _, Requester by) -> reject(found, by, nowMs, effects);
+            case ApprovalCommand.Reopen(String _, Requester by) -> reopen(found, by, nowMs, effects);
+            case ApprovalCommand.Aim(String id, Making.Target target) -> aim(id, target);
+            case ApprovalCommand.GiveUp(String _, String error) -> giveUp(found, error, Requester.UNKNOWN);
+            case ApprovalCommand.Finish(String _, String error) ->
+                hasPermits() ? finish(found, error.isEmpty(), nowMs, effects) : finishAsIn07(found, error, nowMs);
+        };
     }
 
     private Reply claim(ApprovalCommand.Claim claim, long nowMs, Effects effects) {
         SavedRequest request = claim.request();
-        if (find(request.id()) == null) {
-            if (hasOtherAt(request)) {
+        Approval other = openAt(request);
+        // What it replaces may have changed since it was first asked for. Its approval then fails, and it can be asked
+        // for anew.
+        String id = hasPermits() && other != null && other.request().hasTextOf(request)
+                ? other.request().id()
+                : request.id();
+        if (find(id) == null) {
+            if (other != null) {
                 return Verdict.OTHER_AWAITS_APPROVAL;
             }
             Approval.Cause cause = causeOf(claim, nowMs);
@@ -80,7 +152,7 @@ public final class Approvals implements Part {
                 return saved;
             }
         }
-        Approval needed = requireNonNull(find(request.id()));
+        Approval needed = requireNonNull(find(id));
         return Reply.of(out -> needed.write(out.flag(true)));
     }
 
@@ -93,13 +165,16 @@ public final class Approvals implements Part {
         if (request.amount() > claim.approvalAbove()) {
             return Approval.Cause.APPROVAL_ABOVE;
         }
-        return spending.count(request, claim.requester().key(), claim.dailyAmount(), nowMs)
+        return spending.count(request, claim.requester().key(), claim.attempt(), claim.dailyAmount(), nowMs)
                 ? null
                 : Approval.Cause.DAILY_AMOUNT;
     }
 
-    private boolean hasOtherAt(SavedRequest request) {
-        return open.values().stream().anyMatch(each -> each.request().path().equals(request.path()));
+    private @Nullable Approval openAt(SavedRequest request) {
+        return open.values().stream()
+                .filter(each -> each.request().path().equals(request.path()))
+                .findFirst()
+                .orElse(null);
     }
 
     private Verdict ask(Approval asked, Effects effects) {
@@ -129,7 +204,12 @@ public final class Approvals implements Part {
             case AWAITING_APPROVAL ->
                 record(found.become(Approval.Status.REJECTED, by, "", nowMs), "approval.rejected", by, effects);
             case REJECTED, EXPIRED -> Verdict.OK;
-            case APPROVED, COMPLETED, FAILED -> Verdict.ALREADY_DECIDED;
+            case APPROVED ->
+                hasPermits()
+                        ? giveUp(found, WITHDRAWN + "the key " + by.key() + " withdrew it", by)
+                        : Verdict.ALREADY_DECIDED;
+            case FAILED -> found.error().startsWith(WITHDRAWN) ? Verdict.OK : Verdict.ALREADY_DECIDED;
+            case COMPLETED -> Verdict.ALREADY_DECIDED;
         };
     }
 
@@ -138,7 +218,7 @@ public final class Approvals implements Part {
             case AWAITING_APPROVAL -> Verdict.OK;
             case APPROVED, COMPLETED -> Verdict.ALREADY_DECIDED;
             case FAILED, REJECTED, EXPIRED ->
-                hasOtherAt(found.request())
+                openAt(found.request()) != null
                         ? Verdict.OTHER_AWAITS_APPROVAL
                         : ask(
                                 Approval.asked(
@@ -147,8 +227,37 @@ public final class Approvals implements Part {
         };
     }
 
-    /** Two approvers may make the request at once, and one be refused before the other succeeds. So a success always counts. */
-    private Verdict finish(Approval found, String error, long nowMs) {
+    private Verdict aim(String id, Making.Target target) {
+        Making making = makings.get(id);
+        if (making == null || making.isGivenUp()) {
+            return Verdict.ALREADY_DECIDED;
+        }
+        makings.put(id, making.aimedAt(target));
+        return Verdict.OK;
+    }
+
+    private Verdict giveUp(Approval found, String error, Requester by) {
+        makings.computeIfPresent(found.request().id(), (_, making) -> making.givenUp(error, by));
+        return Verdict.OK;
+    }
+
+    private Verdict finish(Approval found, boolean wasMade, long nowMs, Effects effects) {
+        Making making = makings.get(found.request().id());
+        if (making != null && wasMade) {
+            save(found.become(Approval.Status.COMPLETED, found.decider(), "", nowMs));
+        } else if (making != null && making.isGivenUp()) {
+            Approval failed = found.become(Approval.Status.FAILED, found.decider(), making.error(), nowMs);
+            if (making.withdrawer().equals(Requester.UNKNOWN)) {
+                save(failed);
+            } else {
+                record(failed, "approval.rejected", making.withdrawer(), effects);
+            }
+        }
+        return Verdict.OK;
+    }
+
+    /** It had no permits, so a success could follow a failure. */
+    private Verdict finishAsIn07(Approval found, String error, long nowMs) {
         if (error.isEmpty()
                 ? found.status() != Approval.Status.COMPLETED
                 : found.status() == Approval.Status.APPROVED) {
@@ -179,6 +288,11 @@ public final class Approvals implements Part {
         } else {
             open.remove(id);
         }
+        if (hasPermits() && changed.status() == Approval.Status.APPROVED) {
+            makings.put(id, Making.UNSENT);
+        } else {
+            makings.remove(id);
+        }
     }
 
     private static String keyOf(String id) {
@@ -204,8 +318,23 @@ public final class Approvals implements Part {
         return found == null ? Verdict.NOT_FOUND : Reply.of(found);
     }
 
+    /** Those that the next command expires, or gives up. */
     public Stream<Approval> overdue(long nowMs) {
-        return open.values().stream().filter(each -> each.isOverdue(nowMs));
+        return open.values().stream().filter(each -> {
+            Making making = makings.get(each.request().id());
+            return each.isOverdue(nowMs)
+                    && (each.status() == Approval.Status.AWAITING_APPROVAL
+                            || (making != null && making.isTraced() && !making.isGivenUp()));
+        });
+    }
+
+    /** Those that wait only for their permits to be closed. */
+    public void forEachGivenUp(BiConsumer<Approval, Making> action) {
+        makings.forEach((id, making) -> {
+            if (making.isTraced() && making.isGivenUp()) {
+                action.accept(requireNonNull(open.get(id)), making);
+            }
+        });
     }
 
     @Override
@@ -221,11 +350,15 @@ public final class Approvals implements Part {
     @Override
     public void write(Encoder out) {
         spending.write(out.list(open.values(), Approval::write));
+        makings.forEach((id, making) -> making.write(out.text(id)));
     }
 
     @Override
     public void load(Decoder in) {
         in.list(Approval::read).forEach(each -> open.put(each.request().id(), each));
         spending.load(in);
+        while (in.remaining() > 0) {
+            makings.put(in.text(), Making.read(in));
+        }
     }
 }

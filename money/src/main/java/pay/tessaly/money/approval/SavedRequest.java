@@ -14,16 +14,29 @@ import pay.tessaly.base.Sha256;
  * @param body its JSON with sorted fields, or empty
  * @param era its header {@code Tpay-Era}, or empty
  * @param amount what it moves, or 0 if that can't be known beforehand. The currency may then be empty
+ * @param version from 1, that of the state which it replaces. It is 0 if the request creates an id, and in any that release 0.7 saved
  */
-public record SavedRequest(String route, String path, String body, String era, String currency, long amount)
+public record SavedRequest(
+        String route, String path, String body, String era, String currency, long amount, long version)
         implements Encodable {
     private static final int ID_BYTES = 16;
 
-    /** It is a digest of the request, so a repeat finds its approval, and an approver's word covers nothing else. */
+    /** It is a digest of the request and of what it replaces, so a repeat finds its approval, and an approver's word covers nothing else. */
     public String id() {
-        byte[] digest = Sha256.newDigest()
-                .digest(new Encoder().text(route).text(path).text(body).toBytes());
-        return "apr_" + HexFormat.of().formatHex(digest, 0, ID_BYTES);
+        Encoder covered = new Encoder().text(route).text(path).text(body);
+        if (version != 0) {
+            covered.text(currency).number(amount).number(version);
+        }
+        return "apr_" + HexFormat.of().formatHex(Sha256.newDigest().digest(covered.toBytes()), 0, ID_BYTES);
+    }
+
+    boolean hasTextOf(SavedRequest other) {
+        return route.equals(other.route) && path.equals(other.path) && body.equals(other.body);
+    }
+
+    /** Whether the request would still change what it would have when it was saved. */
+    public boolean covers(String currencyNow, long amountNow, long versionNow) {
+        return amount == amountNow && currency.equals(currencyNow) && (version == 0 || version == versionNow);
     }
 
     public String method() {
@@ -32,10 +45,18 @@ public record SavedRequest(String route, String path, String body, String era, S
 
     @Override
     public void write(Encoder out) {
-        out.text(route).text(path).text(body).text(era).text(currency).number(amount);
+        out.text(route).text(path).text(body).text(era).text(currency);
+        // No amount is negative, so that marks the form which has a version.
+        (version == 0 ? out : out.number(-version)).number(amount);
     }
 
     static SavedRequest read(Decoder in) {
-        return new SavedRequest(in.text(), in.text(), in.text(), in.text(), in.text(), in.number());
+        String route = in.text();
+        String path = in.text();
+        String body = in.text();
+        String era = in.text();
+        String currency = in.text();
+        long first = in.number();
+        return new SavedRequest(route, path, body, era, currency, first < 0 ? in.number() : first, Math.max(0, -first));
     }
 }

@@ -1,8 +1,10 @@
 package pay.tessaly.money.approval;
 
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -17,6 +19,40 @@ final class Spending implements Encodable {
     private static final long HOUR_MS = 3_600_000;
     private static final int HOURS_COUNTED = 24;
 
+    /** @param attempts the copies of the request that may have been made. If none is named, it counts for good */
+    private record Counted(long hour, List<Long> attempts) implements Encodable {
+        static final Counted NEVER = new Counted(-1, List.of());
+
+        private static final int MAX_ATTEMPTS = 16;
+
+        static Counted first(long hour, long attempt) {
+            return new Counted(hour, attempt == 0 ? List.of() : List.of(attempt));
+        }
+
+        Counted again(long laterHour, long attempt) {
+            boolean isForGood = attempt == 0 || attempts.isEmpty() || attempts.size() >= MAX_ATTEMPTS;
+            return new Counted(
+                    laterHour,
+                    isForGood
+                            ? List.of()
+                            : Stream.concat(attempts.stream(), Stream.of(attempt))
+                                    .distinct()
+                                    .toList());
+        }
+
+        @Override
+        public void write(Encoder out) {
+            out.number(hour);
+            if (!attempts.isEmpty()) {
+                out.list(attempts, (attempt, to) -> to.fixed64(attempt));
+            }
+        }
+
+        static Counted read(Decoder in) {
+            return new Counted(in.number(), in.remaining() > 0 ? in.list(Decoder::fixed64) : List.of());
+        }
+    }
+
     private final ShardHistory history;
 
     /** By the hour, and then by key and currency. */
@@ -30,25 +66,56 @@ final class Spending implements Encodable {
      * Counts the request, unless that would exceed the daily amount. A repeat counts once, but at its own time: otherwise a key
      * could claim every day for requests that are then refused, and make them all on one day.
      */
-    boolean count(SavedRequest request, String key, long dailyAmount, long nowMs) {
+    boolean count(SavedRequest request, String key, long attempt, long dailyAmount, long nowMs) {
         long hour = Math.max(nowMs / HOUR_MS, byHour.isEmpty() ? 0 : byHour.lastKey());
         byHour.headMap(hour - HOURS_COUNTED).clear();
-        String account = key + ' ' + request.currency();
-        String name = "^counted:" + key + ':' + request.id();
-        ShardHistory.Item earlier = history.find(name);
-        long earlierHour = earlier == null ? -1 : earlier.value().number();
-        if (earlierHour == hour) {
-            return true;
+        String account = accountOf(request, key);
+        Counted earlier = find(request, key);
+        Map<String, Long> countedIn = byHour.get(earlier.hour);
+        if (earlier.hour != hour) {
+            if (countedIn != null) {
+                countedIn.merge(account, -request.amount(), Long::sum);
+            } else if (request.amount() > dailyAmount - total(account)) {
+                return false;
+            }
+            byHour.computeIfAbsent(hour, _ -> new TreeMap<>()).merge(account, request.amount(), Long::sum);
         }
-        Map<String, Long> countedIn = byHour.get(earlierHour);
-        if (countedIn != null) {
-            countedIn.merge(account, -request.amount(), Long::sum);
-        } else if (request.amount() > dailyAmount - total(account)) {
-            return false;
+        Counted now = countedIn == null ? Counted.first(hour, attempt) : earlier.again(hour, attempt);
+        if (!now.equals(earlier)) {
+            history.append(Stored.COUNTED_REQUEST, nameOf(request, key), now);
         }
-        byHour.computeIfAbsent(hour, _ -> new TreeMap<>()).merge(account, request.amount(), Long::sum);
-        history.append(Stored.COUNTED_REQUEST, name, out -> out.number(hour));
         return true;
+    }
+
+    /** The request no longer counts once every copy that was counted has been turned away. */
+    void uncount(SavedRequest request, String key, long attempt) {
+        Counted counted = find(request, key);
+        Map<String, Long> countedIn = byHour.get(counted.hour);
+        if (countedIn == null || !counted.attempts.contains(attempt)) {
+            return;
+        }
+        List<Long> others =
+                counted.attempts.stream().filter(each -> each != attempt).toList();
+        if (others.isEmpty()) {
+            countedIn.merge(accountOf(request, key), -request.amount(), Long::sum);
+        }
+        history.append(
+                Stored.COUNTED_REQUEST,
+                nameOf(request, key),
+                others.isEmpty() ? Counted.NEVER : new Counted(counted.hour, others));
+    }
+
+    private Counted find(SavedRequest request, String key) {
+        ShardHistory.Item item = history.find(nameOf(request, key));
+        return item == null ? Counted.NEVER : Counted.read(item.value());
+    }
+
+    private static String nameOf(SavedRequest request, String key) {
+        return "^counted:" + key + ':' + request.id();
+    }
+
+    private static String accountOf(SavedRequest request, String key) {
+        return key + ' ' + request.currency();
     }
 
     private long total(String account) {

@@ -38,6 +38,7 @@ public sealed interface CheckoutCommand extends Command {
     int REFUND_ALL = 60;
     int ALLOCATE = 61;
     int DIVIDE = 36;
+    int DIVIDE_AT_VERSION = 37;
     int CHALLENGED = 70;
     int RESUME = 71;
     int PASSED_IN_TIME = 72;
@@ -435,16 +436,25 @@ public sealed interface CheckoutCommand extends Command {
         }
     }
 
-    /** Finance says which legs bear a chargeback of an order's one capture. A leg that is left out bears nothing. */
-    record Divide(String checkout, String chargeback, List<LegShare> shares) implements CheckoutCommand {
+    /**
+     * Finance says which legs bear a chargeback of an order's one capture. A leg that is left out bears nothing.
+     *
+     * @param ifVersion that of the shares which it replaces, or 0 for any
+     */
+    record Divide(String checkout, String chargeback, List<LegShare> shares, long ifVersion)
+            implements CheckoutCommand {
         @Override
         public FeatureLevel since() {
-            return FeatureLevel.V0_7;
+            return ifVersion == 0 ? FeatureLevel.V0_7 : FeatureLevel.V0_8;
         }
 
         @Override
         public void write(Encoder out) {
-            out.number(DIVIDE).text(checkout).text(chargeback).list(shares, LegShare::write);
+            out.number(ifVersion == 0 ? DIVIDE : DIVIDE_AT_VERSION);
+            out.text(checkout).text(chargeback).list(shares, LegShare::write);
+            if (ifVersion != 0) {
+                out.number(ifVersion);
+            }
         }
     }
 
@@ -564,7 +574,8 @@ public sealed interface CheckoutCommand extends Command {
             case ASK_REFUND -> AskRefund.read(in);
             case TRY_REFUND -> new TryRefund(AskRefund.read(in));
             case REFUND_ALL -> RefundAll.read(in);
-            case DIVIDE -> new Divide(in.text(), in.text(), in.list(LegShare::read));
+            case DIVIDE -> new Divide(in.text(), in.text(), in.list(LegShare::read), 0);
+            case DIVIDE_AT_VERSION -> new Divide(in.text(), in.text(), in.list(LegShare::read), in.number());
             case ALLOCATE -> new Allocate(ChargebackAllocation.read(in));
             case POSTED -> new Posted(in.count(), in.number());
             case WAKE_DUE, WAKE_URGENT -> new WakeDue(tag == WAKE_URGENT, in.count());

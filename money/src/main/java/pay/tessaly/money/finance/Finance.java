@@ -67,7 +67,7 @@ public final class Finance implements Encodable {
     public Reply apply(FinanceCommand command, long nowMs, Effects effects) {
         return switch (command) {
             case FinanceCommand.Adjust adjust -> adjustments.post(adjust.entry(), nowMs, effects);
-            case FinanceCommand.ClaimTax claim -> heldTax.claim(claim.entry(), claim.reading());
+            case FinanceCommand.ClaimTax claim -> heldTax.claim(claim.entry(), claim.reading(), effects);
             case FinanceCommand.Remit remit -> remittances.remit(remit, true, nowMs, effects);
             case FinanceCommand.RemitIfHeld(FinanceCommand.Remit remit) ->
                 remittances.remit(remit, false, nowMs, effects);

@@ -12,6 +12,7 @@ import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.Totals;
+import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Verdict;
 
 /**
@@ -108,7 +109,7 @@ public final class HeldTax {
     }
 
     /** A repeat of one that was delivered may claim again, until its seller's shard has found that there is nothing more to post. */
-    Verdict claim(Entry entry, Reading reading) {
+    Verdict claim(Entry entry, Reading reading, Effects effects) {
         var notice = new FinanceCommand.Adjust(entry);
         if (notices.after(notices.delivered()).contains(notice)) {
             return Verdict.OK;
@@ -119,6 +120,7 @@ public final class HeldTax {
         if (verdict == Verdict.OK) {
             claims.add(currency, new Claimed(claimed(currency) + amount));
             notices.add(notice);
+            effects.carriedOut();
         }
         return verdict;
     }

@@ -29,7 +29,8 @@ public enum PartTag {
     AUDIT(110, FeatureLevel.V0_5),
     /** The numbered log of a provider's transactions. */
     TRANSACTIONS(111, FeatureLevel.V0_7),
-    APPROVALS(112, FeatureLevel.V0_7);
+    APPROVALS(112, FeatureLevel.V0_7),
+    PERMITS(113, FeatureLevel.V0_8);
 
     /** A tag takes one byte. */
     private static final @Nullable PartTag[] BY_NUMBER = new PartTag[Byte.MAX_VALUE + 1];
@@ -64,6 +65,7 @@ public enum PartTag {
 
     /** Says whose command or query this is, and leaves what that part reads. */
     public static PartTag take(Decoder message) {
+        Permit.take(message);
         Signature.take(message);
         return message.startsBelow(SPLITS.number) ? SAGAS : of(message.number());
     }

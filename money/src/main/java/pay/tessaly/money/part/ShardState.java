@@ -18,6 +18,7 @@ import pay.tessaly.money.saga.Ownership;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Requester;
 import pay.tessaly.money.saga.Signature;
+import pay.tessaly.money.saga.Verdict;
 
 /**
  * All that a shard replicates: its feature level and its parts. It hands each committed command to the part whose tag it
@@ -51,6 +52,10 @@ public final class ShardState implements Encodable {
             effects.upgraded();
             return Reply.NONE;
         }
+        Permit permit = Permit.take(command);
+        if (permit != null && permits().has(permit)) {
+            return Verdict.PERMIT_SPENT;
+        }
         Signature signature = Signature.take(command);
         Requester signer = signature.requester();
         PartTag tag = PartTag.take(command);
@@ -59,10 +64,17 @@ public final class ShardState implements Encodable {
             throw MalformedException.unknown("part of this shard", tag.number());
         }
         Reply reply = part.apply(command, nowMs, effects);
+        if (effects.takeWasCarriedOut() && permit != null) {
+            permits().spend(permit, true);
+        }
         for (Act act = effects.nextAct(signer); act != null; act = effects.nextAct(signer)) {
             audit(level.atLeast(FeatureLevel.V0_7) ? act.askedAs(signature.request()) : act, nowMs);
         }
         return reply;
+    }
+
+    private SpentPermits permits() {
+        return (SpentPermits) requireNonNull(byTag.get(PartTag.PERMITS));
     }
 
     /** What has no name was done by the cluster itself, as a run's payouts are. */

@@ -16,6 +16,7 @@ public final class Effects {
     private final ArrayDeque<Effect> collected = new ArrayDeque<>();
     private final ArrayDeque<Accepted> acts = new ArrayDeque<>();
     private boolean wanted = true;
+    private boolean wasCarriedOut;
 
     /** A follower's are not, and so aren't kept. */
     public void setWanted(boolean areWanted) {
@@ -66,7 +67,20 @@ public final class Effects {
     public void acceptedUnlessBy(String usualKey, Act act) {
         if (this != NONE) {
             acts.add(new Accepted(act, usualKey));
+            wasCarriedOut = true;
         }
+    }
+
+    /** A client's request has had its one effect, though it leaves no act here. */
+    public void carriedOut() {
+        wasCarriedOut = this != NONE;
+    }
+
+    /** Whether the last command was {@linkplain #accepted accepted} or {@linkplain #carriedOut carried out}. */
+    public boolean takeWasCarriedOut() {
+        boolean was = wasCarriedOut;
+        wasCarriedOut = false;
+        return was;
     }
 
     /** @param signer of the command. It did each act that names nobody itself */

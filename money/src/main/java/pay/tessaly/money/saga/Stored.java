@@ -65,6 +65,8 @@ public final class Stored {
     public static final int SELLER_SETTINGS = 117;
     public static final int DEBT_SETTLEMENT = 118;
     public static final int RESERVE_DRAWN = 119;
+    public static final int SPENT_PERMIT = 120;
+    public static final int SHARES_VERSION = 121;
 
     private Stored() {}
 

@@ -70,7 +70,11 @@ public enum Verdict implements Reply {
     /** A seller's settings aren't at the version that a change names. */
     SETTINGS_CHANGED,
     TOO_MANY_RESERVES,
-    EXCEEDS_DEBT;
+    EXCEEDS_DEBT,
+    /** The command's permit has made its one change, or was closed. */
+    PERMIT_SPENT,
+    /** A chargeback's shares aren't at the version that a change names. */
+    SHARES_CHANGED;
 
     public static final List<Verdict> ALL = List.of(values());
 

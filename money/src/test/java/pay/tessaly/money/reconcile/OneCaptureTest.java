@@ -284,7 +284,7 @@ class OneCaptureTest {
     }
 
     private static CheckoutCommand division(long a, long b) {
-        return new CheckoutCommand.Divide("c", "fact-1", List.of(new LegShare("a", a), new LegShare("b", b)));
+        return new CheckoutCommand.Divide("c", "fact-1", List.of(new LegShare("a", a), new LegShare("b", b)), 0);
     }
 
     private static CheckoutCommand allocation(String seller, long amount) {

@@ -13,6 +13,7 @@ import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
+import pay.tessaly.money.saga.SpoiledKeys;
 import pay.tessaly.simulation.world.CardGateway;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Timeline;
@@ -175,8 +176,11 @@ public final class UnknownTransfers implements CardGateway.Exchanges {
             return;
         }
         String word = "{\"reference\": \"%s\", \"outcome\": \"failed\"}".formatted(reference);
+        // An older shard has nowhere to keep the word, so it is repeated for as long as the payment is listed.
+        boolean isKept = world.placement().stream()
+                .allMatch(now -> now.featureLevel().atLeast(SpoiledKeys.Cause.OPERATOR.since()));
         world.client().call("POST", "/v1/stuck-calls/settle", word, reply -> {
-            if (reply.isSuccess() && settled.add(reference)) {
+            if (reply.isSuccess() && isKept && settled.add(reference)) {
                 time.count("payments that an operator failed", 1);
             }
         });

@@ -116,6 +116,7 @@ public final class LimitedClerks implements Scenario {
                     reply -> Violation.unless(
                             reply.isSuccess()
                                     ? reply.text("status").equals(verb.equals("/approve") ? "completed" : "rejected")
+                                            || reply.text("error_code").equals("withdrawn")
                                     : reply.text("code").equals("already_decided"),
                             "a decision failed: %s",
                             reply));

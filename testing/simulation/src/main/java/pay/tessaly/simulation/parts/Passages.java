@@ -15,6 +15,7 @@ import pay.tessaly.money.checkout.ReleaseEvents;
 import pay.tessaly.money.part.Part;
 import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.part.ShardState;
+import pay.tessaly.money.part.SpentPermits;
 import pay.tessaly.node.ShardStates;
 import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
@@ -66,10 +67,10 @@ final class Passages {
                 .toList();
     }
 
-    /** {@link ReleaseEvents} has no section below V0_7, and from then on only the last moments' releases. The suites of pending funds check it. */
+    /** {@link ReleaseEvents} has no section below V0_7, and from then on only the last moments' releases. The suites of pending funds check it. {@link SpentPermits} keeps all in the history. */
     private Stream<PartTag> tagsOf(String kind) {
         return emptyState(kind, FeatureLevel.LATEST).parts().stream()
-                .filter(part -> !(part instanceof ReleaseEvents))
+                .filter(part -> !(part instanceof ReleaseEvents || part instanceof SpentPermits))
                 .map(Part::tag);
     }
 
@@ -79,7 +80,7 @@ final class Passages {
             Violation.unless(
                     empty.isEmpty(), "%s was empty at every %s; have the Traffic fill it", empty, nameOf(event));
         }
-        Set<PartTag> unused = EnumSet.allOf(PartTag.class);
+        Set<PartTag> unused = EnumSet.complementOf(EnumSet.of(PartTag.PERMITS));
         ShardKinds.ALL.stream().flatMap(this::tagsOf).forEach(unused::remove);
         Violation.unless(unused.isEmpty(), "no shard has a part for %s", unused);
     }

@@ -32,6 +32,7 @@ public final class Client {
     private final World world;
     private final Timeline time;
     private String era = "";
+    private String requestId = "";
     private boolean claimsAllAreNew;
     private boolean samples;
     private boolean allowsRefusals = true;
@@ -51,6 +52,11 @@ public final class Client {
     /** Half of its requests now ask to be traced. */
     public void sampleTraces() {
         samples = true;
+    }
+
+    /** Its calls from now on bear this id, or none if it is empty. Those that are alike are then copies of one request. */
+    public void nameRequests(String id) {
+        requestId = id;
     }
 
     /** From now on a 429, 503 or 504 fails the run. */
@@ -114,6 +120,9 @@ public final class Client {
                 eraOf(method, target),
                 VERSION_HEADER,
                 version));
+        if (!requestId.isEmpty()) {
+            Collections.addAll(fields, "tpay-request-id", requestId);
+        }
         if (samples) {
             Collections.addAll(fields, "traceparent", traceParent());
         }

@@ -1,0 +1,40 @@
+package pay.tessaly.api;
+
+import java.util.function.Consumer;
+import pay.tessaly.base.Decoder;
+import pay.tessaly.base.Encodable;
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.route.Answer;
+import pay.tessaly.money.part.Permit;
+import pay.tessaly.money.saga.Verdict;
+
+/**
+ * Writes a change for which the caller need name no id or version. A copy that was held up on its way would look like a new
+ * request, and undo whatever has followed. So all copies with one {@code Tpay-Request-Id} share a {@link Permit}.
+ */
+public final class SingleChange {
+    private SingleChange() {}
+
+    /** @param ifMadeBefore shows how things stand now */
+    public static void write(Allowance allowance, Encodable command, Consumer<Decoder> then, Runnable ifMadeBefore) {
+        Exchange exchange = allowance.exchange();
+        Shard shard = allowance.shard();
+        if (!RequestId.isGiven(exchange) || !exchange.placement().featureLevel().atLeast(FeatureLevel.V0_8)) {
+            exchange.write(shard, command, then);
+            return;
+        }
+        exchange.carry(new Permit(allowance.subject(), Long.toHexString(RequestId.of(exchange, "permit"))));
+        exchange.commit(shard.id(), command, ok -> verdictOf(ok) != Verdict.OK, answer -> {
+            if (verdictOf(answer) == Verdict.PERMIT_SPENT) {
+                ifMadeBefore.run();
+            } else {
+                then.accept(Exchange.open(answer));
+            }
+        });
+    }
+
+    private static Verdict verdictOf(Answer answer) {
+        return Exchange.body(answer).choice(Verdict.ALL);
+    }
+}
