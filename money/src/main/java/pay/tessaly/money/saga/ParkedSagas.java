@@ -122,9 +122,19 @@ public final class ParkedSagas implements Encodable {
         count--;
     }
 
-    /** Takes up to {@code limit} entries that are due, and gives the records of those that no later record hides. */
-    void takeDue(boolean urgent, long nowMs, int limit, Consumer<ShardHistory.Item> action) {
-        index(urgent).takeDue(nowMs, limit, position -> visitUnlessHidden(position, action));
+    /**
+     * Takes up to {@code limit} entries that are due, and gives the records of those that no later record hides.
+     *
+     * @param isWanted no other key is looked up. Its last record may be a parked one that was due sooner, and has left the disk
+     */
+    void takeDue(
+            boolean urgent, long nowMs, int limit, Predicate<String> isWanted, Consumer<ShardHistory.Item> action) {
+        index(urgent).takeDue(nowMs, limit, position -> {
+            ShardHistory.Item record = history.readIfAtHand(position);
+            if (record != null && isWanted.test(record.key()) && !isHidden(record)) {
+                action.accept(record);
+            }
+        });
     }
 
     private void visitUnlessHidden(long position, Consumer<ShardHistory.Item> action) {
@@ -137,7 +147,11 @@ public final class ParkedSagas implements Encodable {
     /** A record that an index still points to leaves the disk only once it is hidden. */
     private ShardHistory.@Nullable Item readUnlessHidden(long position) {
         ShardHistory.Item record = history.readIfAtHand(position);
-        return record == null || history.find(record.key(), position + 1) != null ? null : record;
+        return record == null || isHidden(record) ? null : record;
+    }
+
+    private boolean isHidden(ShardHistory.Item record) {
+        return history.find(record.key(), record.position() + 1) != null;
     }
 
     @Override

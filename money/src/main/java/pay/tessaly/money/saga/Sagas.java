@@ -150,14 +150,12 @@ public final class Sagas<S extends Saga> implements Encodable {
      * @param isOwn leaves out those that a split has taken away, whose deadlines are still here
      */
     public void wakeDue(boolean urgent, long nowMs, int limit, Predicate<String> isOwn, Effects effects) {
-        parked.takeDue(urgent, nowMs, limit, item -> {
-            if (!isInMemory(item.key()) && isOwn.test(item.key())) {
-                S saga = reader.apply(item.key(), item.value());
-                active.put(item.key(), saga);
-                mostBytes += saga.mostBytes();
-                parked.countWoken();
-                effects.changed(saga);
-            }
+        parked.takeDue(urgent, nowMs, limit, key -> !isInMemory(key) && isOwn.test(key), item -> {
+            S saga = reader.apply(item.key(), item.value());
+            active.put(item.key(), saga);
+            mostBytes += saga.mostBytes();
+            parked.countWoken();
+            effects.changed(saga);
         });
     }
 

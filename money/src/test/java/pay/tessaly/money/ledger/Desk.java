@@ -176,6 +176,10 @@ public final class Desk implements ShardHistory {
         fetchesLeft -= isAbsent ? 1 : 0;
     }
 
+    public void evict(long position) {
+        evicted.add(position);
+    }
+
     /** Lets all go that the ledger's rule allows just now. */
     void evict() {
         OldEntries rule = requireNonNull(OldEntries.of(ledger()));

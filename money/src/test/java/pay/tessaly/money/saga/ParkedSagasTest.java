@@ -73,6 +73,18 @@ class ParkedSagasTest {
         assertThat(sagas.open()).hasSize(10).allMatch(job -> job.dueMs < 10);
     }
 
+    /** Its second record was due first, and may leave the disk from then on. */
+    @Test
+    void theStaleDeadlineOfASagaThatWasSplitOffReadsNoOtherRecord() {
+        sagas.add(new Job("gone", 30, true, false), Effects.NONE);
+        long second = history.end();
+        sagas.changed(new Job("gone", 12, true, false), Effects.NONE);
+        sagas.wakeDue(false, 20, 10, _ -> false, Effects.NONE);
+        history.evict(second);
+        sagas.wakeDue(false, 40, 10, _ -> false, Effects.NONE);
+        assertThat(sagas.parked().nextDueMs(false)).isEqualTo(Long.MAX_VALUE);
+    }
+
     /** Sagas wake, are parked again with any deadline, and end, at random. The second index comes half way. */
     @Test
     void everySagaIsInMemoryByItsDeadlineAndNotBefore() {
