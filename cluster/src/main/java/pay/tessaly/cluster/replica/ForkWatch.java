@@ -40,7 +40,7 @@ final class ForkWatch {
     }
 
     private void requireOneHistory(Lineage theirs) {
-        Lineage own = log.lineage();
+        Lineage own = log.committed();
         if (own.conflictsWith(theirs.recent()) || theirs.conflictsWith(own.recent())) {
             throw new CorruptException("shard " + shard
                     + " went on without this replica, from older data, so acknowledged writes are lost. Reconcile");

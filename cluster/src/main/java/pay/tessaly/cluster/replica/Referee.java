@@ -95,7 +95,7 @@ final class Referee {
                             vouches,
                             !log.isClaimDurable(asker),
                             guard.folder(),
-                            log.applied(),
+                            log.committed().end(),
                             voter.continuity().isAssured(),
                             log.holder(asker).claimForeignTo(folder),
                             folder != 0 && folder != log.holder(asker).folder())

@@ -159,9 +159,10 @@ final class Replica {
             voter = null;
             heir.stop();
         }
-        // The restart rule needs only the log, so it runs beside the replay. A move's new host waits for the replay,
+        // The restart rule needs only the log, so it runs beside a repair or the replay. A move's new host waits for
+        // the replay,
         // since it may first have to copy the old host's state.
-        boolean mayAskEarly = isReplaying && shard.switchedMove() == null;
+        boolean mayAskEarly = (isReplaying || store.isMending()) && shard.switchedMove() == null;
         if ((stateMachine != null || mayAskEarly) && replicaId != Shard.NO_REPLICA_ID) {
             if (voter == null) {
                 takeAssignment(shard, replicaId);
@@ -239,6 +240,9 @@ final class Replica {
             }
         } else {
             store.tickUnloaded();
+            if (voter == null && store.isMending()) {
+                place();
+            }
         }
         repair.tick();
         export.tick();

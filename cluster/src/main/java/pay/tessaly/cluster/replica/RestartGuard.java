@@ -233,10 +233,11 @@ final class RestartGuard {
      * start on an old disk. Raft would never notice, since it takes applied entries to match.
      */
     boolean showsFork(Report report) {
+        LogPosition committed = log.committed().end();
         return report.nonce() == nonce
                 && report.mark().absences().stream()
-                        .anyMatch(absence -> log.applied().term() < absence.term()
-                                && absence.inherited().isBefore(log.applied()));
+                        .anyMatch(absence -> committed.term() < absence.term()
+                                && absence.inherited().isBefore(committed));
     }
 
     boolean hasAbandoned(int peer) {

@@ -18,7 +18,7 @@ import pay.tessaly.cluster.host.CorruptException;
  */
 public final class Scrubber {
     private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
-    private static final int STEP_BYTES = 256 << 10;
+    static final int STEP_BYTES = 256 << 10;
 
     /** While it is rewriting plain checksums. */
     private static final int REWRITE_STEP_BYTES = 2 << 20;

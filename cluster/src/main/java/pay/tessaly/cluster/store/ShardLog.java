@@ -176,6 +176,11 @@ public final class ShardLog {
         return state.lineage.endingAt(state.applied);
     }
 
+    /** The same with the entries that are known to be committed, and that a replica has yet to replay while it mends its files. */
+    public Lineage committed() {
+        return state.committedLineage();
+    }
+
     /** Takes over what a peer can prove, before its state is copied. Returns false if that is another history. */
     public boolean adopt(Lineage peers) {
         boolean same = !lineage().conflictsWith(peers);

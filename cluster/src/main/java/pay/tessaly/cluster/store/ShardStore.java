@@ -58,6 +58,9 @@ public final class ShardStore {
     /** The share of ticks at which a checkpoint that is merely wanted is taken, so that shards take turns then too. */
     private static final double WANTED_CHANCE = 0.05;
 
+    /** Nothing reads the log again until a restart. So however quiet a shard is, a checkpoint takes its place after this time. */
+    private static final long LOG_RELIED_ON_MS = 3_600_000;
+
     private final int shard;
     private final Storage storage;
     private final Wal wal;
@@ -75,6 +78,7 @@ public final class ShardStore {
     private final Sealer sealer;
     private final FileCopies copies;
     private final KeyRepair keys;
+    private final CheckpointScrub checkpointScrub;
     private final List<Runnable> awaitingCheckpoint = new ArrayList<>();
 
     /** Until it is loaded. */
@@ -126,6 +130,7 @@ public final class ShardStore {
         reads = new HistoryReads(this::file, jobs, scrubber, cold);
         sealer = new Sealer(this::file, jobs, scrubber, storage, loop);
         copies = new FileCopies(this::file, jobs);
+        checkpointScrub = new CheckpointScrub(storage.disk(), shard);
         keys = new KeyRepair(this::file, jobs, loop, peers, copies, outliner);
     }
 
@@ -424,6 +429,7 @@ public final class ShardStore {
                     file().sync();
                     HistoryChecksums.Plain plain = owner.marksFiles() ? file().plainSoFar() : file().plain();
                     draft.write(storage.disk(), shard, owner, plain, historyEnd, image);
+                    checkpointScrub.restart();
                     file().setPlain(plain);
                     file().outlines().noteCheckpoint(applied);
                     wal.keep(shard, position);
@@ -448,6 +454,14 @@ public final class ShardStore {
 
     public void scrub() {
         scrubber.step(reclaimed().writtenEnd(), () -> wantsCheckpoint = true);
+        jobs.get(() -> checkpointScrub.step(Scrubber.STEP_BYTES), isIntact -> {
+            if (!isIntact && !saving && !wantsCheckpoint) {
+                LOG.error("{} is damaged or missing, so it is saved again", checkpointScrub.name());
+                storage.damage().countFound(DamageCounts.Part.CHECKPOINT);
+                afterCheckpoint(() -> storage.damage().countRepaired(DamageCounts.Part.CHECKPOINT));
+            }
+        });
+        wantsCheckpoint |= loop.nowMs() - savedMs >= LOG_RELIED_ON_MS;
     }
 
     /**

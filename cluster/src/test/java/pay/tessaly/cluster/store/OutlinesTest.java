@@ -174,6 +174,26 @@ class OutlinesTest {
     }
 
     @Test
+    void noOutlineMendsAHistoryIfItIsDamagedOrGoesBeyondIt() {
+        SegmentId id = segments.getFirst();
+        byte[] intact = stored.outlines()
+                .make(Outline.Form.BARE, SEGMENT_BYTES, id.from(), between(id.from(), id.to()), LEAVES);
+        byte[] damaged = intact.clone();
+        damaged[damaged.length - 1] ^= 1;
+
+        assertThat(mends(intact, id.to() - 1)).isFalse();
+        assertThat(mends(damaged, id.to())).isFalse();
+        assertThat(mends(intact, id.to())).isTrue();
+    }
+
+    private boolean mends(byte[] file, long historyEnd) {
+        Scrubber scrubber = new Scrubber(() -> stored, JOBS, new DamageCounts());
+        scrubber.awaitRepair(stored.corrupt(HistoryFile.START), historyEnd, () -> {});
+        new OutlineExchange(() -> stored, JOBS, scrubber).mend(new OutlineCopy(true, file), () -> {}, () -> {});
+        return !scrubber.isBlocking();
+    }
+
+    @Test
     void aPositionInsideAnAbsentRecordIsRefused() {
         segments.forEach(id -> evict(id, Outline.Form.BARE));
         History history = history();

@@ -2,7 +2,6 @@ package pay.tessaly.simulation.backup;
 
 import static java.util.Objects.requireNonNull;
 
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -12,7 +11,6 @@ import pay.tessaly.base.Evicted;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.placement.ReplicaStatus;
-import pay.tessaly.cluster.route.Message;
 import pay.tessaly.simulation.split.Censor;
 import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.Client;
@@ -116,7 +114,7 @@ public final class CacheStories implements Scenario {
     private void emptyNodeVotesFirst() {
         outlineAll();
         Runnable mendStore = store.hangRanges();
-        Runnable letCopy = withholdSegments();
+        Runnable letCopy = Censor.withholdAnswersWith(world, "SEGMENT");
         Machine empty = world.machine("n0");
         rebuild(empty, ReplicaStatus.State.SHORT);
         Violation.unless(filesOf(empty, CHECKOUTS, "segments").findAny().isEmpty(), "it has old segments");
@@ -149,7 +147,7 @@ public final class CacheStories implements Scenario {
     private void oldCopyStaysUntilTheNewOneIsWhole() {
         outlineAll();
         Runnable mendStore = store.hangRanges();
-        Runnable letCopy = withholdSegments();
+        Runnable letCopy = Censor.withholdAnswersWith(world, "SEGMENT");
         Machine old = world.machine("n0");
         Machine added = world.addMachine();
         added.start();
@@ -283,16 +281,6 @@ public final class CacheStories implements Scenario {
                     machine,
                     outlines);
         }
-    }
-
-    /** Peers' answers with a segment's file are lost. */
-    private Runnable withholdSegments() {
-        world.wires()
-                .censorWith((_, _, packet) -> Censor.without(
-                        packet,
-                        message -> message.type() == Message.Type.ANSWER
-                                && new String(message.body().rest(), StandardCharsets.ISO_8859_1).contains("SEGMENT")));
-        return () -> world.wires().censorWith((_, _, packet) -> packet);
     }
 
     private void rebuild(Machine machine, ReplicaStatus.State until) {

@@ -2,10 +2,10 @@ package pay.tessaly.simulation.backup;
 
 import java.time.Instant;
 import java.util.List;
-import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.simulation.check.ReplicasAgree;
+import pay.tessaly.simulation.split.Censor;
 import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.Client;
 import pay.tessaly.simulation.world.Machine;
@@ -16,14 +16,14 @@ import pay.tessaly.simulation.world.World;
 
 /**
  * Under a disk budget, one kind of file is damaged or lost on one node. Commands have just ended what old records were kept for, so
- * its peers thin their outlines. The node then mends its files from theirs, and applies those commands again. In the end all replicas
- * must have the same state and history at the same entry, and no damage.
+ * its peers thin their outlines. The node then mends its files from theirs, and applies those commands again. All replicas must have the
+ * same state at the same entry, and in the end the same history and no damage.
  */
 public final class MendedFiles implements Scenario {
     private static final List<String> KINDS = List.of("outlines", "index", "segments", "history", "checkpoint");
 
-    /** Each kind is damaged and lost, and the last story leaves damage for new nodes to copy. */
-    public static final int COUNT = 2 * KINDS.size() + 1;
+    /** Each kind is damaged and lost, and three more stories follow. */
+    public static final int COUNT = 2 * KINDS.size() + 3;
 
     private static final List<Integer> SHARDS = List.of(1, 2);
 
@@ -34,6 +34,8 @@ public final class MendedFiles implements Scenario {
 
     /** An outline is looked at again after 30 s, and then after 90. */
     private static final long THINNED_MS = 150_000;
+
+    private static final long SAMPLE_EVERY_MS = 10;
 
     private final World world;
     private final Timeline time;
@@ -54,10 +56,11 @@ public final class MendedFiles implements Scenario {
     @Override
     public void inspect() {
         int story = Math.floorMod(time.seed(), COUNT);
-        if (story == COUNT - 1) {
-            replaceThePeersOfADamagedIndex();
-        } else {
-            mendAmidCommands(KINDS.get(story / 2), story % 2 == 0);
+        switch (COUNT - story) {
+            case 1 -> replaceThePeersOfADamagedIndex();
+            case 2 -> restartAllWhileOneLacksItsIndex();
+            case 3 -> damageWhatNobodyReads();
+            default -> mendAmidCommands(KINDS.get(story / 2), story % 2 == 0);
         }
         orders.await(
                 () -> world.machines().stream().noneMatch(each -> each.disk().isDamaged()), "the repairs");
@@ -76,13 +79,15 @@ public final class MendedFiles implements Scenario {
             world.store().refuseWrites(name -> name.contains("/spare/"));
         }
         archive.keepNothingLocal();
-        time.passMs(dueMs + 1000 - time.nowMs());
+        Machine victim = world.anyMachine();
+        time.passMs(dueMs - time.nowMs());
+        sampleFor(victim, 4000);
+        time.passMs(1000);
         for (int number = 0; number < WAITING; number++) {
             release("/v1/checkouts/called-" + number, number % 2 == 0);
         }
         time.passMs(time.between(200, 1500));
 
-        Machine victim = world.anyMachine();
         victim.kill();
         List<String> files = filesOf(victim, kind);
         Violation.unless(!files.isEmpty(), "%s has no %s", victim, kind);
@@ -91,8 +96,14 @@ public final class MendedFiles implements Scenario {
         time.passMs(THINNED_MS);
 
         victim.start();
+        sampleFor(victim, 3000);
         orders.sellNew(3);
         awaitCurrent(victim);
+    }
+
+    private void sampleFor(Machine machine, long durationMs) {
+        long untilMs = time.nowMs() + durationMs;
+        time.repeat(SAMPLE_EVERY_MS, () -> time.nowMs() < untilMs, () -> agreement.sample(machine));
     }
 
     private void release(String checkout, boolean afterRefund) {
@@ -136,6 +147,53 @@ public final class MendedFiles implements Scenario {
         mendStore.run();
     }
 
+    /** No store says where the logs end, so the two others may start only once the third has told them of its own. */
+    private void restartAllWhileOneLacksItsIndex() {
+        client.await("PUT", Enabling.PATH, Enabling.waiting(false));
+        orders.sellNew(40);
+        archive.keepNothingLocal();
+        orders.awaitEviction();
+        Runnable mendStore = world.store().hangRanges();
+        Runnable letCopy = Censor.withholdAnswersWith(world, "INDEX");
+        Machine victim = world.anyMachine();
+        world.machines().forEach(Machine::kill);
+        filesOf(victim, "index").forEach(victim.disk()::lose);
+        world.machines().forEach(Machine::start);
+        orders.await(
+                () -> SHARDS.stream()
+                        .allMatch(shard -> world.machines().stream().anyMatch(each -> each.leads(shard))),
+                "leaders without the node that lacks its index");
+        orders.sellNew(20);
+        Violation.unless(filesOf(victim, "index").isEmpty(), "%s had an index too soon for this story", victim);
+        letCopy.run();
+        mendStore.run();
+        awaitCurrent(victim);
+    }
+
+    /** On each node, while it runs and no request comes. One then loses its segments, and mustn't pass for current without them. */
+    private void damageWhatNobodyReads() {
+        orders.sellNew(250);
+        time.passMs(5000);
+        for (Machine machine : world.machines()) {
+            for (String kind : List.of("index", "checkpoint")) {
+                filesOf(machine, kind).forEach(name -> flipLastBit(machine, name));
+                Violation.unless(
+                        time.passUntil(() -> !machine.disk().isDamaged(), 30_000), "%s keeps a bad %s", machine, kind);
+                awaitCurrent(machine);
+            }
+        }
+        Machine victim = world.anyMachine();
+        List<String> segments = filesOf(victim, "segments");
+        Violation.unless(!segments.isEmpty(), "%s has no segments", victim);
+        victim.kill();
+        segments.forEach(victim.disk()::lose);
+        Runnable letCopy = Censor.withholdAnswersWith(world, "old-0");
+        victim.start();
+        Violation.unless(!time.passUntil(() -> isCurrent(victim), 10_000), "%s is current with no segments", victim);
+        letCopy.run();
+        awaitCurrent(victim);
+    }
+
     private static void flipLastBit(Machine machine, String name) {
         long last = machine.disk().size(name) - 1;
         byte[] flipped = machine.disk().read(name, last, 1);
@@ -154,9 +212,12 @@ public final class MendedFiles implements Scenario {
     }
 
     private void awaitCurrent(Machine machine) {
-        BooleanSupplier isCurrent = () -> SHARDS.stream()
+        orders.await(() -> isCurrent(machine), machine + " to be current");
+    }
+
+    private static boolean isCurrent(Machine machine) {
+        return SHARDS.stream()
                 .map(machine.node().view().replicas()::get)
                 .allMatch(replica -> replica != null && replica.state() == ReplicaStatus.State.CURRENT);
-        orders.await(isCurrent, machine + " to be current");
     }
 }

@@ -37,12 +37,14 @@ public final class ReplicasAgree implements Scenario {
 
     public ReplicasAgree(World world) {
         this.world = world;
-        world.time().repeat(500, world::isFaulty, () -> {
-            Machine machine = world.anyMachine();
-            if (machine.isUp()) {
-                machine.node().view().replicas().keySet().forEach(shard -> sample(machine, shard));
-            }
-        });
+        world.time().repeat(500, world::isFaulty, () -> sample(world.anyMachine()));
+    }
+
+    /** Compares each of its replicas with what any has had at the same entry. A wrong state may soon be replaced by a copy. */
+    public void sample(Machine machine) {
+        if (machine.isUp()) {
+            machine.node().view().replicas().keySet().forEach(shard -> sample(machine, shard));
+        }
     }
 
     private @Nullable Inspection sample(Machine machine, int shard) {
