@@ -82,7 +82,12 @@ public record BudgetLease(Limit whole, List<Limit> lanes, int nodes, CallCounts 
 
     /** Whether the gateway has shown its limit. One that takes less than the controller's floor shows none. */
     boolean hasFoundRate() {
-        return whole.isOn() && whole.capacityPerS > RateController.MIN_PER_S && (unconfirmed & WHOLE_BIT) == 0;
+        return whole.isOn() && whole.capacityPerS > RateController.MIN_PER_S && !mayBeOfFault();
+    }
+
+    /** Whether the whole rate may be only what the gateway took while it failed. */
+    boolean mayBeOfFault() {
+        return (unconfirmed & WHOLE_BIT) != 0;
     }
 
     boolean limitsAny() {

@@ -271,6 +271,11 @@ public final class GatewayBudget {
         if (elapsedMs > 0) {
             updatedMs = nowMs;
             backlog.pass(elapsedMs);
+            if (lease.mayBeOfFault()) {
+                // Requests that left at the old rate are paid for when they end. At a fault's rate, that would take
+                // minutes.
+                tokens.forgiveDebt();
+            }
             tokens.refill(elapsedMs);
             trial.pass(elapsedMs);
             laneTokens.forEach(each -> each.refill(elapsedMs));

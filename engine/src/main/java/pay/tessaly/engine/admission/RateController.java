@@ -175,7 +175,7 @@ final class RateController {
         if (sinceCutMs >= LIFT_MS || (isDown && perS > MAX_PER_S)) {
             lift();
         } else if (isDown) {
-            boolean isBack = round.refused == 0 && round.judged > 0;
+            boolean isBack = round.refused == 0 && (round.judged > 0 || round.taken > 0);
             // A sample that began in the outage would cut the rate to its floor again.
             isSampling &= !isBack;
             perS *= isBack ? 2 : 1;

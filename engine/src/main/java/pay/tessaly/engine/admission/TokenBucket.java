@@ -28,6 +28,10 @@ final class TokenBucket {
         return Math.floor(tokens);
     }
 
+    void forgiveDebt() {
+        tokens = Math.max(0, tokens);
+    }
+
     void take(double count) {
         tokens -= count;
     }

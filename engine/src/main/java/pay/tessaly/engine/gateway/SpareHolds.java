@@ -1,7 +1,6 @@
 package pay.tessaly.engine.gateway;
 
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -82,6 +81,7 @@ public final class SpareHolds {
     private final Map<String, Watch> watches = new LinkedHashMap<>();
     private final LaterSearches later;
     private final Map<String, Watch> laterWatches = new LinkedHashMap<>();
+    private final SearchTurns turns;
     private long passes;
     private long nextPassMs = Long.MIN_VALUE;
 
@@ -89,6 +89,7 @@ public final class SpareHolds {
         this.later = later;
         this.orchestrator = orchestrator;
         this.dispatcher = dispatcher;
+        turns = new SearchTurns(dispatcher);
         dispatcher.onPossibleTwin(this::watchForTwin);
         dispatcher.onHoldShown(this::watchIfSpare);
     }
@@ -135,7 +136,6 @@ public final class SpareHolds {
     private void pass(long nowMs) {
         watches.keySet().retainAll(orchestrator.watchedHolds());
         laterWatches.keySet().retainAll(later.due().keySet());
-        Map<Integer, Integer> asked = new HashMap<>();
         orchestrator
                 .watchedHolds()
                 .forEach(id ->
@@ -144,12 +144,13 @@ public final class SpareHolds {
                 .forEach((id, search) ->
                         laterWatches.computeIfAbsent(id, _ -> new Watch(nowMs, nowMs, search.released())));
         boolean laterGoFirst = ++passes % LATER_FIRST_EVERY == 0;
-        int visited = visitDue(laterGoFirst, mostSearches(), asked);
-        visitDue(!laterGoFirst, mostSearches() - visited, asked);
+        int visited = visitDue(laterGoFirst, mostSearches());
+        visitDue(!laterGoFirst, mostSearches() - visited);
+        turns.endPass(1 + watches.size() / BUSY_PASSES_FOR_ALL);
     }
 
     /** The longest due go first, and one whose gateways have no room keeps its turn. Returns how many it has visited. */
-    private int visitDue(boolean isLater, int most, Map<Integer, Integer> asked) {
+    private int visitDue(boolean isLater, int most) {
         long nowMs = dispatcher.loop().nowMs();
         List<Map.Entry<String, Watch>> due = (isLater ? laterWatches : watches)
                 .entrySet().stream()
@@ -158,26 +159,19 @@ public final class SpareHolds {
                         .toList();
         int visited = 0;
         for (Map.Entry<String, Watch> each : due) {
-            if (visited < most && each.getValue().canGoOn(nowMs, place -> hasRoom(place, asked))) {
-                visit(each.getKey(), each.getValue(), isLater, asked);
+            if (visited < most && each.getValue().canGoOn(nowMs, turns::hasRoom)) {
+                visit(each.getKey(), each.getValue(), isLater);
                 visited++;
             }
         }
         return visited;
     }
 
-    private boolean hasRoom(int place, Map<Integer, Integer> asked) {
-        return asked.getOrDefault(place, 0) <= watches.size() / BUSY_PASSES_FOR_ALL
-                || asked.getOrDefault(place, 0)
-                        < dispatcher.gateways().at(place).budget().sparePollsPerS();
-    }
-
     private int mostSearches() {
         return SEARCHES_PER_PASS + watches.size() / PASSES_FOR_ALL;
     }
 
-    /** @param asked by place, the requests of this pass */
-    private void visit(String id, Watch watch, boolean isLater, Map<Integer, Integer> asked) {
+    private void visit(String id, Watch watch, boolean isLater) {
         long nowMs = dispatcher.loop().nowMs();
         Saga found;
         try {
@@ -201,8 +195,8 @@ public final class SpareHolds {
                             dispatcher,
                             new HoldSearch(dispatcher, gateway, spot.attempt, watch.releasedBefore),
                             spot.attempt == 1 ? watch.sinceMs : nowMs));
-            if (there.isDue(nowMs) && hasRoom(place, asked) && there.visit(checkout, isLater, nowMs)) {
-                asked.merge(place, 1, Integer::sum);
+            if (there.isDue(nowMs) && turns.hasRoom(place) && there.visit(checkout, isLater, nowMs)) {
+                turns.asked(place);
             }
         });
         if (watch.byPlace.values().stream().noneMatch(each -> each.state == HoldWatch.State.WATCHING)) {

@@ -60,6 +60,16 @@ class GatewayBudgetTest {
         send(300, 200);
     }
 
+    @Test
+    void requestsFromBeforeAnOutageAreNoDebtAtItsRate() {
+        send(100, 100);
+        send(100, 100);
+        count(Count.OUT_OF_TURN, Priority.POLL, 1200);
+
+        assertThat(budget.mustQueue(Priority.CAPTURE)).isTrue();
+        assertThat(budget.takeIdleTurn(loop.nowMs + 1000)).isTrue();
+    }
+
     private @Nullable String ask(Work work) {
         return detailOf(budget.admit(work, 1, TIMEOUT_MS, loop.nowMs));
     }

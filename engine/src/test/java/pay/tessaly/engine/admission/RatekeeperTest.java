@@ -194,6 +194,17 @@ class RatekeeperTest {
     }
 
     @Test
+    void anyRequestThatIsTakenEndsTheLimitOfAnOutage() {
+        run(60, 0, 0, 4);
+        CallCounts refunds = new CallCounts();
+        refunds.add(Count.SENT, Priority.REFUND, 2);
+        for (int round = 0; round < 25; round++) {
+            lease = keeper.next(refunds, 1, true, ROUND_MS, UNDECLARED);
+        }
+        assertThat(lease.whole().isOn()).isFalse();
+    }
+
+    @Test
     void aRealLimitStandsAfterAnOutage() {
         run(400, 0, 0, 15);
         run(400, 100, 0, 20);
