@@ -10,14 +10,15 @@ import pay.tessaly.money.saga.SagaStateMachine;
 
 /**
  * Keeps a shard's open sagas within the heap of each of its replicas. A saga counts for the {@linkplain Saga#mostBytes most that it will
- * take}, so accepted work never has to wait for memory. The shares leave nearly half of a node's heap for its logs, its calls, a shard
+ * take}, so one that is in memory never has to wait for more. The shares leave nearly half of a node's heap for its logs, its calls, a shard
  * that is being loaded, and the collector.
  */
 public final class MemoryRoom {
-    /** New checkouts stop first, so that holds can still be captured, and captures before cancels. */
+    /** New checkouts stop first, then the captures and expiry of holds, then shoppers who are back from 3-D Secure, and last cancels. */
     private static final double FOR_CHECKOUTS = 0.25;
 
     private static final double FOR_CAPTURES = 0.29;
+    private static final double FOR_SHOPPERS = 0.31;
     private static final double FOR_CANCELS = 0.33;
 
     /** These are counted apart from the checkouts, so that neither can shut the other out. */
@@ -99,6 +100,18 @@ public final class MemoryRoom {
         return pool.isUnder(limit);
     }
 
+    /**
+     * A checkout waits for its shopper on disk, and no room is kept for it, since most of a crowd may have walked away. Without room,
+     * the news of a return is dropped, and a later read of the gateway finds it.
+     */
+    public boolean takeForReturnOf(Saga waiting) {
+        boolean hasRoom = hasRoomFor(Work.SHOPPER);
+        if (hasRoom) {
+            take(Work.SHOPPER, waiting.mostBytes());
+        }
+        return hasRoom;
+    }
+
     /** For work whose command is about to be proposed. */
     void take(Work work, long bytes) {
         poolOf(work).add(bytes, loop.recentMs());
@@ -110,7 +123,8 @@ public final class MemoryRoom {
 
     private static double shareOf(Work work) {
         return switch (work) {
-            case CHECKOUT, FAILOVER, SHOPPER -> FOR_CHECKOUTS;
+            case CHECKOUT, FAILOVER -> FOR_CHECKOUTS;
+            case SHOPPER -> FOR_SHOPPERS;
             case CAPTURE, EXPIRY -> FOR_CAPTURES;
             case CANCEL -> FOR_CANCELS;
             case REFUND -> FOR_REFUNDS;

@@ -3,6 +3,7 @@ package pay.tessaly.engine.gateway;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import pay.tessaly.engine.admission.MemoryRoom;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.saga.GatewaySet;
@@ -12,14 +13,17 @@ import pay.tessaly.money.saga.Outcome;
 public final class ShoppersByGateway {
     private final Orchestrator orchestrator;
     private final CallDispatcher dispatcher;
+    private final MemoryRoom memory;
     private final Predicate<String> mustWait;
     private final Map<Integer, WaitingShoppers> byPlace = new TreeMap<>();
 
     /** @param mustWait whether a restored cluster has yet to learn what became of a checkout */
-    public ShoppersByGateway(Orchestrator orchestrator, CallDispatcher dispatcher, Predicate<String> mustWait) {
+    public ShoppersByGateway(
+            Orchestrator orchestrator, CallDispatcher dispatcher, MemoryRoom memory, Predicate<String> mustWait) {
         this.orchestrator = orchestrator;
         this.dispatcher = dispatcher;
         this.mustWait = mustWait;
+        this.memory = memory;
         dispatcher.onStrayAuthorization(this::calledBack);
         // Those that it inherits may be at any.
         dispatcher
@@ -46,14 +50,14 @@ public final class ShoppersByGateway {
 
     public void shopperReturned(String id) {
         Checkout idle = orchestrator.findIdle(id);
-        if (idle != null) {
+        if (idle != null && memory.takeForReturnOf(idle)) {
             of(idle).shopperReturned(id);
         }
     }
 
     private void calledBack(Outcome outcome, long fingerprint, GatewaySet signers) {
         Checkout idle = orchestrator.findIdle(outcome.ref().owner());
-        if (idle == null || !signers.has(dispatcher.gateways().of(idle).place())) {
+        if (idle == null || !signers.has(dispatcher.gateways().of(idle).place()) || !memory.takeForReturnOf(idle)) {
             return;
         }
         if (signers.overlaps(idle.abandoned())) {

@@ -13,6 +13,8 @@ import pay.tessaly.cluster.host.Slices;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.engine.admission.BackgroundPace;
 import pay.tessaly.engine.admission.LostCommits;
+import pay.tessaly.engine.admission.MemoryRoom;
+import pay.tessaly.engine.admission.Work;
 import pay.tessaly.engine.gateway.EarlyCaptures;
 import pay.tessaly.engine.gateway.ShoppersByGateway;
 import pay.tessaly.money.checkout.Challenge;
@@ -37,7 +39,7 @@ final class CheckoutExpiry {
     /** Waking keeps this far ahead of the reads. */
     private static final int MAX_UNREAD = 1000;
 
-    /** Bounds the memory of holds that are awake only to be voided. */
+    /** Bounds the holds that are awake only to be voided. */
     private static final int MAX_UNVOIDED = 10_000;
 
     /** Those whose void or last read the gateway keeps waiting hold nothing up, short of half the shard's open checkouts. */
@@ -55,6 +57,7 @@ final class CheckoutExpiry {
     private final Predicate<String> mustWait;
     private final UnaryOperator<List<String>> takeSpareCalls;
     private final EarlyCaptures earlyCaptures;
+    private final MemoryRoom memory;
     private final BackgroundPace pace;
     private final Set<String> expired = new LinkedHashSet<>();
 
@@ -79,7 +82,9 @@ final class CheckoutExpiry {
             ShoppersByGateway shoppers,
             Predicate<String> mustWait,
             UnaryOperator<List<String>> takeSpareCalls,
-            EarlyCaptures earlyCaptures) {
+            EarlyCaptures earlyCaptures,
+            MemoryRoom memory) {
+        this.memory = memory;
         this.earlyCaptures = earlyCaptures;
         this.loop = loop;
         this.leader = leader;
@@ -226,7 +231,8 @@ final class CheckoutExpiry {
     private boolean mayWakeChallenges() {
         return orchestrator.parkedHolds().nextDueMs(true) <= loop.wallMs()
                 && shoppers.unreadCount() < MAX_UNREAD
-                && expired.size() + endingCount() < MAX_ENDING_FOR_CHALLENGES;
+                && expired.size() + endingCount() < MAX_ENDING_FOR_CHALLENGES
+                && memory.hasRoomFor(Work.SHOPPER);
     }
 
     /** Their index also has the challenges that were parked below V0_4, so it can't ignore the reads altogether. */
@@ -235,7 +241,8 @@ final class CheckoutExpiry {
         return orchestrator.parkedHolds().nextDueMs(false) <= loop.wallMs()
                 && shoppers.unreadCount() < MAX_UNVOIDED
                 && expired.size() < MAX_UNVOIDED
-                && endingCount() < MAX_ENDING;
+                && endingCount() < MAX_ENDING
+                && memory.hasRoomFor(Work.EXPIRY);
     }
 
     private int endingCount() {

@@ -87,7 +87,7 @@ public final class CheckoutLeader extends SagaLeader {
 
         failovers = new Failovers(orchestrator, dispatcher);
         relay = new OutboxRelay(context, leader, orchestrator, this);
-        shoppers = new ShoppersByGateway(orchestrator, dispatcher, calls::isLookingUp);
+        shoppers = new ShoppersByGateway(orchestrator, dispatcher, memory, calls::isLookingUp);
         expiry = new CheckoutExpiry(
                 context.reactor().loop(),
                 leader,
@@ -95,7 +95,8 @@ public final class CheckoutLeader extends SagaLeader {
                 shoppers,
                 calls::isLookingUp,
                 this::takeSpareVoids,
-                earlyCaptures);
+                earlyCaptures,
+                memory);
         steps = new StepSampler(context.meters().steps(), context.reactor().loop()::nowMs);
         stopMeasuring = context.meters().watch(this::measure);
     }

@@ -1,5 +1,6 @@
 package pay.tessaly.simulation.admission;
 
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -11,13 +12,14 @@ import pay.tessaly.simulation.check.Footprint;
 import pay.tessaly.simulation.scale.Outages;
 import pay.tessaly.simulation.scale.Rest;
 import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
 
 /**
- * The ledger is down while the largest orders come, and then a burst of captures. A follower of the checkout shard has a small heap, so
+ * The ledger is down while the largest orders come, and then a burst of captures, or while a crowd with such orders passes 3-D Secure. A follower of the checkout shard has a small heap, so
  * its leader must know better than its own. What the shard takes on must fit that heap, with all its entries.
  */
 public final class FullHeap implements Scenario {
@@ -35,6 +37,48 @@ public final class FullHeap implements Scenario {
         shop = new Shop(world);
         List<Machine> ledger = Outages.separateLedger(world).subList(0, 2);
         Machine small = restartWithSmallHeap();
+        if (time.seed() % 2 == 0) {
+            ordersAndCaptures(ledger, small);
+        } else {
+            crowdThatPasses(ledger);
+        }
+    }
+
+    private void crowdThatPasses(List<Machine> ledger) {
+        String order = largestOrder("\"three_d_secure\": {\"return_url\": \"shop://back\", \"timeout_s\": 3600},")
+                .replace("\"tok\"", "\"tok_3ds\"");
+        IntFunction<String> path = i -> "/v1/checkouts/w" + i;
+        send(ORDERS, 50, i -> new Shop.Call("PUT", path.apply(i), order));
+        List<Reply> waiting = shop.runJob(ORDERS, i -> new Shop.Call("GET", path.apply(i), ""));
+        ledger.forEach(Machine::kill);
+        for (Reply each : waiting) {
+            world.gateway()
+                    .control(
+                            "POST",
+                            URI.create(each.body().path("action").path("url").asString())
+                                            .getPath() + "/pass",
+                            "");
+        }
+        send(ORDERS, 10, i -> new Shop.Call("POST", path.apply(i) + "/resume", ""));
+        time.passMs(60_000);
+        expectToFit();
+
+        ledger.forEach(Machine::start);
+        time.passMs(60_000);
+        shop.expectAll(ORDERS, path, "completed");
+    }
+
+    private void expectToFit() {
+        long bytes = bytesOfSagas();
+        time.count("kB of open checkouts", bytes / 1000);
+        Violation.unless(
+                bytes > SMALL_HEAP_BYTES / 8 && bytes < SMALL_HEAP_BYTES / 3,
+                "open checkouts take %s bytes of a heap of %s",
+                bytes,
+                SMALL_HEAP_BYTES);
+    }
+
+    private void ordersAndCaptures(List<Machine> ledger, Machine small) {
         String hold = largestOrder("\"capture\": \"manual\",");
         shop.runJob(HOLDS, i -> new Shop.Call("PUT", "/v1/checkouts/h" + i + "?wait=5", hold));
         time.passMs(5000);
@@ -52,14 +96,7 @@ public final class FullHeap implements Scenario {
         small.kill();
         small.start();
         time.passMs(20_000);
-        long bytes = bytesOfSagas();
-        time.count("kB of open checkouts", bytes / 1000);
-        Violation.unless(
-                bytes > SMALL_HEAP_BYTES / 8 && bytes < SMALL_HEAP_BYTES / 3,
-                "%s open checkouts take %s bytes of a heap of %s",
-                taken.size(),
-                bytes,
-                SMALL_HEAP_BYTES);
+        expectToFit();
 
         ledger.forEach(Machine::start);
         time.passMs(60_000);
