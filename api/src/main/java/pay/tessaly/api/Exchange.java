@@ -30,6 +30,7 @@ import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.recovery.Era;
 import pay.tessaly.engine.secret.Seal;
 import pay.tessaly.engine.shard.Ids;
+import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.engine.trace.SpanContext;
 import pay.tessaly.engine.trace.Traced;
 import pay.tessaly.engine.trace.Tracer;
@@ -248,14 +249,10 @@ public final class Exchange {
      * It throws nothing, since under overload most requests end here.
      */
     public boolean admitAt(Shard shard) {
-        ReplicaStatus own = reactor.view().replicas().get(shard.id());
-        QueueShare queue = requireNonNull(admission.get(shard.kind()))
-                .queueOf(
-                        shard.id(),
-                        own != null && own.leading(),
-                        placement().shards(shard.kind()).size(),
-                        startedMs)
-                .share(request.method().equals("PUT"));
+        if (approval != null) {
+            return true;
+        }
+        QueueShare queue = shareAt(shard, startedMs);
         boolean hasRoom = queue.admits(startedMs);
         if (!hasRoom) {
             refuse(Problem.of(AT_CAPACITY), AT_CAPACITY_RESPONSE);
@@ -264,11 +261,24 @@ public final class Exchange {
         return hasRoom;
     }
 
+    /** Each route has its own, so that no flood of one kind of write shuts another out. */
+    private QueueShare shareAt(Shard shard, long nowMs) {
+        ReplicaStatus own = reactor.view().replicas().get(shard.id());
+        return requireNonNull(admission.get(shard.kind()))
+                .queueOf(
+                        shard.id(),
+                        own != null && own.leading(),
+                        placement().shards(shard.kind()).size(),
+                        nowMs)
+                .share(
+                        route().path(),
+                        route().has(Route.Trait.CHARGES_A_SHOPPER)
+                                || shard.kind().equals(ShardKinds.LEDGER));
+    }
+
     /** Commits a command and goes on with its result. Any refusal or error is answered from here. */
     public void write(Shard shard, Encodable command, Consumer<Decoder> then) {
-        TimedWrite timed = new TimedWrite(reactor, shard.id(), newWork);
-        commit(shard.id(), command, ok -> ok.body().choice(Verdict.ALL) != Verdict.OK, timed::endUnsaved, answer -> {
-            timed.end(answer instanceof Answer.Ok);
+        commit(shard.id(), command, ok -> ok.body().choice(Verdict.ALL) != Verdict.OK, answer -> {
             if (answer instanceof Answer.Refused) {
                 // At a slow gateway most requests end here, so nothing is thrown.
                 refuse(Problem.of(answer));
@@ -276,24 +286,25 @@ public final class Exchange {
                 then.accept(open(answer));
             }
         });
-        timed.sent();
     }
 
     /**
-     * Like {@link #write}, for a caller that reads the answer itself.
+     * Like {@link #write}, for a caller that reads the answer itself. A client's first command is admitted here, unless its request was
+     * by {@link #admitAt}. An admin's, a gateway's and an approved one are never refused.
      *
      * @param changedNothing whether the shard turned the command down
      */
     public void commit(int shard, Encodable command, Predicate<Answer.Ok> changedNothing, Consumer<Answer> then) {
-        commit(shard, command, changedNothing, () -> {}, then);
-    }
-
-    private void commit(
-            int shard,
-            Encodable command,
-            Predicate<Answer.Ok> changedNothing,
-            Runnable ifPutOff,
-            Consumer<Answer> then) {
+        QueueShare queue = newWork;
+        if (queue == null && approval == null && shard != Shard.DIRECTORY_ID && route().isOfClients()) {
+            long nowMs = reactor.loop().nowMs();
+            queue = shareAt(placement().shard(shard), nowMs);
+            if (effects == 0 && !queue.admits(nowMs)) {
+                resume(() -> then.accept(AT_CAPACITY));
+                return;
+            }
+        }
+        TimedWrite timed = new TimedWrite(reactor, shard, queue);
         effects++;
         Encodable whole = permit == null ? command : permit.on(command);
         reactor.router()
@@ -303,14 +314,16 @@ public final class Exchange {
                                 ? whole
                                 : Traced.of(placement(), List.of(span.context()), whole),
                         changedNothing,
-                        ifPutOff,
+                        timed::endUnsaved,
                         answer -> run(() -> {
+                            timed.end(answer instanceof Answer.Ok);
                             if (answer instanceof Answer.Refused
                                     || (answer instanceof Answer.Ok ok && changedNothing.test(ok))) {
                                 effects--;
                             }
                             then.accept(answer);
                         }));
+        timed.sent();
     }
 
     /** For a change that is made other than by {@link #commit}. From here on no answer says that nothing was saved. */

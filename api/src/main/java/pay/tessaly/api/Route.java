@@ -58,14 +58,17 @@ public record Route(
 
     /** Whether it can move any amount, as far as it has declared. A key with a {@code max_amount} can't make such a call. */
     public boolean isUnbounded() {
-        return (access == Access.CHECKOUT || access == Access.FINANCE)
-                && !has(Trait.CHECKS_AMOUNT)
-                && !has(Trait.MOVES_NO_MONEY);
+        return isOfClients() && !has(Trait.CHECKS_AMOUNT) && !has(Trait.MOVES_NO_MONEY);
     }
 
     /** Whether it can move the platform's or a seller's money, and doesn't ask for approval. A key with an allowance can't make such a call. */
     public boolean evadesAllowance() {
         return access == Access.FINANCE && !has(Trait.CHECKS_ALLOWANCE) && !has(Trait.MOVES_NO_MONEY);
+    }
+
+    /** Whether shops and finance call it, and not only an admin or a gateway. */
+    boolean isOfClients() {
+        return access == Access.CHECKOUT || access == Access.FINANCE;
     }
 
     public String name() {
@@ -78,6 +81,8 @@ public record Route(
         /** Its handler holds what it moves against the {@link KeyLimits}. */
         CHECKS_AMOUNT,
         MOVES_NO_MONEY,
+        /** Someone waits at the till, so it may queue up in a stall, where a job's writes are refused. */
+        CHARGES_A_SHOPPER,
         /** A write that a cluster serves before its promotion. Another take-over drops all that a standby has saved. */
         SERVES_IN_STANDBY,
         /** An operator needs it while the directory is down, so neither its key nor its refusals wait for that. */

@@ -12,7 +12,7 @@ final class TimedWrite {
     private final long sentMs;
     private @Nullable QueueShare queue;
 
-    /** @param queue null unless it is new work */
+    /** @param queue null unless a client asks for it */
     TimedWrite(Reactor reactor, int shard, @Nullable QueueShare queue) {
         this.reactor = reactor;
         this.shard = shard;

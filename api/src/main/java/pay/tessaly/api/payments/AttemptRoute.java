@@ -21,7 +21,7 @@ public final class AttemptRoute {
     public static final Route ROUTE = new Route(
                     "PUT", "/v1/checkouts/{id}/attempts/{number}", Route.Access.CHECKOUT, AttemptRoute::start)
             .judging("id", Route.WHOLE_BODY)
-            .that(Route.Trait.CHECKS_AMOUNT);
+            .that(Route.Trait.CHECKS_AMOUNT, Route.Trait.CHARGES_A_SHOPPER);
 
     private static final String TOKEN = "payment_method";
 

@@ -65,7 +65,7 @@ public final class PaymentRoutes {
         return List.of(
                 new Route("PUT", CHECKOUT, Access.CHECKOUT, exchange -> submit(exchange, resent))
                         .judging("id", Route.WHOLE_BODY)
-                        .that(Trait.CHECKS_AMOUNT),
+                        .that(Trait.CHECKS_AMOUNT, Trait.CHARGES_A_SHOPPER),
                 new Route("GET", CHECKOUT, Access.READ, PaymentRoutes::readCheckout)
                         .alsoFor(Scope.CHECKOUT, Scope.SUPPORT),
                 new Route(
@@ -181,7 +181,7 @@ public final class PaymentRoutes {
 
     private static void signal(Exchange exchange, CheckoutCommand.Action action) {
         SagaCall<Checkout> call = checkout(exchange);
-        if (action == CheckoutCommand.Action.CAPTURE && !call.admit()) {
+        if (!call.admit()) {
             return;
         }
         CheckoutLimit.check(
@@ -193,6 +193,9 @@ public final class PaymentRoutes {
 
     private static void askRefund(Exchange exchange, ResentPayments resent) {
         SagaCall<Refund> call = refund(exchange);
+        if (!call.admit()) {
+            return;
+        }
         Fields body = exchange.body(Set.of(
                 "seller", FundingJson.PLATFORM, "amount", "fee", "tax", "platform_share", "refund_reason", "metadata"));
         var asked = new CheckoutCommand.AskRefund(
@@ -250,6 +253,9 @@ public final class PaymentRoutes {
 
     private static void payOut(Exchange exchange, ResentPayments resent) {
         SagaCall<Payout> call = payout(exchange);
+        if (!call.admit()) {
+            return;
+        }
         Fields body = exchange.body(Set.of("currency", "amount", "gateway"));
         String seller = exchange.target().segment(3);
         String id = exchange.target().segment(5);

@@ -1,5 +1,10 @@
 package pay.tessaly.engine.admission;
 
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+
 /**
  * The new work that one node has sent to one shard, and that isn't saved yet. All the node's reactors share it.
  *
@@ -53,8 +58,8 @@ public final class PendingWrites {
     private final DecayingRate saves = new DecayingRate(PACE_WINDOW_MS);
     private final DecayingRate usual = new DecayingRate(30_000);
     private final DecayingRate refused = new DecayingRate(1000);
-    private final QueueShare payments = new QueueShare(this);
-    private final QueueShare captures = payments.rest();
+    private final Map<String, QueueShare> sharesByKind = new ConcurrentHashMap<>();
+    private final List<QueueShare> shares = new CopyOnWriteArrayList<>();
     private volatile double expectedPerS;
     private int waiting;
     private double riseTokens;
@@ -84,8 +89,16 @@ public final class PendingWrites {
         progressMs = nowMs;
     }
 
-    public QueueShare share(boolean ofNewPayments) {
-        return ofNewPayments ? payments : captures;
+    /** @param waitsStallsOut false for a kind whose burst would leave the shard no time for new checkouts. It keeps within the room */
+    public QueueShare share(String kind, boolean waitsStallsOut) {
+        QueueShare known = sharesByKind.get(kind);
+        return known != null
+                ? known
+                : sharesByKind.computeIfAbsent(kind, _ -> {
+                    var added = new QueueShare(this, shares, waitsStallsOut);
+                    shares.add(added);
+                    return added;
+                });
     }
 
     /** A pace that it may count on, whatever its own past. See {@link OwnerRouting}. */

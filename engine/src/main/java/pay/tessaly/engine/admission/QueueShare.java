@@ -1,35 +1,37 @@
 package pay.tessaly.engine.admission;
 
+import java.util.Collection;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * The part of a {@link PendingWrites} that new payments have, or that captures have. Refused captures are repeated until they
- * pass, so after an outage they would fill the queue. Neither kind is therefore refused while it has less than half.
- * Beyond half, captures don't wait a stall out, since a burst of them would leave the shard no time for new payments.
+ * The part of a {@link PendingWrites} that one kind of write has. A job repeats what is refused until it passes, so its kind would fill
+ * the queue. No kind is therefore refused while another has more in it.
  */
 public final class QueueShare {
     private final PendingWrites queue;
-    private final AtomicInteger own;
-    private final AtomicInteger others;
+    private final Collection<QueueShare> all;
     private final boolean waitsStallsOut;
+    private final AtomicInteger own = new AtomicInteger();
 
-    QueueShare(PendingWrites queue) {
-        this(queue, new AtomicInteger(), new AtomicInteger(), true);
-    }
-
-    private QueueShare(PendingWrites queue, AtomicInteger own, AtomicInteger others, boolean waitsStallsOut) {
+    /** @param all the queue's shares, now and later */
+    QueueShare(PendingWrites queue, Collection<QueueShare> all, boolean waitsStallsOut) {
         this.queue = queue;
-        this.own = own;
-        this.others = others;
+        this.all = all;
         this.waitsStallsOut = waitsStallsOut;
     }
 
-    QueueShare rest() {
-        return new QueueShare(queue, /* own= */ others, /* others= */ own, false);
+    public boolean admits(long nowMs) {
+        return isOutnumbered() || ((waitsStallsOut || queue.hasRoom(nowMs)) && queue.admits(nowMs));
     }
 
-    public boolean admits(long nowMs) {
-        return own.get() < others.get() || ((waitsStallsOut || queue.hasRoom(nowMs)) && queue.admits(nowMs));
+    private boolean isOutnumbered() {
+        int waiting = own.get();
+        for (QueueShare other : all) {
+            if (!other.equals(this) && other.own.get() > waiting) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** As {@link PendingWrites#sent}, and so are the methods below. */

@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 import pay.tessaly.simulation.admission.Contention;
 import pay.tessaly.simulation.admission.Flood;
 import pay.tessaly.simulation.admission.FullHeap;
+import pay.tessaly.simulation.admission.JobFloods;
 import pay.tessaly.simulation.admission.LongOutage;
 import pay.tessaly.simulation.admission.SlowAnswers;
 import pay.tessaly.simulation.world.Scenario;
@@ -35,6 +36,12 @@ public final class AdmissionSuites {
                         new Suite("flood", time -> shape(time).withShards(8, 1), world -> List.of(new Flood(world))),
                         3),
                 new Suites.Listed(new Suite("full-heap", LongOutage::shape, world -> List.of(new FullHeap(world))), 2),
+                new Suites.Listed(
+                        new Suite(
+                                "job-floods",
+                                time -> shape(time).withShards(8, 8),
+                                world -> List.of(new JobFloods(world))),
+                        2),
                 new Suites.Listed(
                         new Suite("long-outages", LongOutage::shape, world -> List.of(new LongOutage(world))),
                         LongOutage.Part.values().length));
