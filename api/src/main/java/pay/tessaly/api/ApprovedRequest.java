@@ -15,17 +15,37 @@ import pay.tessaly.money.approval.ApprovalCommand;
 import pay.tessaly.money.approval.Making;
 import pay.tessaly.money.approval.SavedRequest;
 import pay.tessaly.money.part.PartTag;
+import pay.tessaly.money.saga.Verdict;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Takes an approved request to its end, for an approver or for one who withdraws it. Several may do so at once.
+ * Takes a decision on an approval, and then an approved request to its end. Several callers may do so at once.
  *
  * @param route that of the request
  * @param then gets the approval, once that is no longer approved
  */
 public record ApprovedRequest(Exchange exchange, Route route, Consumer<Approval> then) {
+    /** Takes the caller's decision. A copy that comes after another of the same call decides nothing, since the approval may have been reopened. */
+    public void decide(Approval seen, ApprovalCommand.Step step) {
+        SingleChange.write(
+                exchange,
+                Allowance.home(exchange),
+                "",
+                PartTag.APPROVALS.address(ApprovalCommand.InRound.of(seen, step)),
+                this::goOn,
+                () -> {
+                    if (!step.decides(seen.status())) {
+                        take(seen, step);
+                    } else if (seen.status() == Approval.Status.APPROVED) {
+                        throw new Problem(504, "outcome_unknown", "the request is being given up; send this again");
+                    } else {
+                        throw Problem.of(Verdict.ALREADY_DECIDED);
+                    }
+                });
+    }
+
     /** Commits the step, and then whatever follows from it. */
-    public void take(Approval seen, ApprovalCommand.Step step) {
+    private void take(Approval seen, ApprovalCommand.Step step) {
         exchange.write(
                 Allowance.home(exchange),
                 PartTag.APPROVALS.address(ApprovalCommand.InRound.of(seen, step)),

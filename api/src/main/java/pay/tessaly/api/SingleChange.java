@@ -18,14 +18,22 @@ public final class SingleChange {
 
     /** @param ifMadeBefore shows how things stand now */
     public static void write(Allowance allowance, Encodable command, Consumer<Decoder> then, Runnable ifMadeBefore) {
-        Exchange exchange = allowance.exchange();
-        Shard shard = allowance.shard();
+        write(allowance.exchange(), allowance.shard(), allowance.subject(), command, then, ifMadeBefore);
+    }
+
+    static void write(
+            Exchange exchange,
+            Shard shard,
+            String subject,
+            Encodable command,
+            Consumer<Decoder> then,
+            Runnable ifMadeBefore) {
         if (!RequestId.isGiven(exchange) || !exchange.placement().featureLevel().atLeast(FeatureLevel.V0_8)) {
             exchange.write(shard, command, then);
             return;
         }
-        exchange.carry(new Permit(allowance.subject(), Long.toHexString(RequestId.of(exchange, "permit"))));
-        exchange.commit(shard.id(), command, ok -> verdictOf(ok) != Verdict.OK, answer -> {
+        var permit = new Permit(subject, Long.toHexString(RequestId.of(exchange, "permit")));
+        exchange.commit(shard.id(), permit.on(command), ok -> verdictOf(ok) != Verdict.OK, answer -> {
             if (verdictOf(answer) == Verdict.PERMIT_SPENT) {
                 ifMadeBefore.run();
             } else {

@@ -52,7 +52,7 @@ public record ApprovalRoutes(Map<String, Route> guarded) {
                         .alsoFor(Scope.SUPPORT),
                 routes.decision("approve", routes::approve),
                 routes.decision("reject", routes::reject),
-                routes.decision("reopen", ApprovalRoutes::reopen));
+                routes.decision("reopen", routes::reopen));
     }
 
     private Route decision(String verb, BiConsumer<Exchange, Approval> handler) {
@@ -135,9 +135,9 @@ public record ApprovalRoutes(Map<String, Route> guarded) {
                 .orElse(null);
         String why = "the key " + unfit + " is revoked, suspended or expired";
         if (unfit == null) {
-            drive(exchange, found, new ApprovalCommand.Approve(id, Requesters.of(exchange)));
+            decide(exchange, found, new ApprovalCommand.Approve(id, Requesters.of(exchange)));
         } else if (found.status() == Approval.Status.APPROVED) {
-            drive(exchange, found, new ApprovalCommand.GiveUp(id, "key_revoked " + why));
+            decide(exchange, found, new ApprovalCommand.GiveUp(id, "key_revoked " + why));
         } else {
             throw Problem.conflict("key_revoked", why + "; reject its request, and let another key reopen it");
         }
@@ -156,39 +156,32 @@ public record ApprovalRoutes(Map<String, Route> guarded) {
     }
 
     private void reject(Exchange exchange, Approval found) {
-        var reject = new ApprovalCommand.Reject(found.request().id(), Requesters.of(exchange));
         if (found.status() == Approval.Status.APPROVED) {
             exchange.requireLevel(FeatureLevel.V0_8);
         }
-        if (!exchange.placement().featureLevel().atLeast(FeatureLevel.V0_8)) {
-            commit(exchange, found, reject);
-            return;
-        }
-        new ApprovedRequest(exchange, routeOf(found), ended -> {
-                    if (ended.status() == Approval.Status.COMPLETED) {
-                        throw Problem.of(Verdict.ALREADY_DECIDED);
-                    }
-                    answer(exchange, ended);
-                })
-                .take(found, reject);
+        decide(exchange, found, new ApprovalCommand.Reject(found.request().id(), Requesters.of(exchange)));
     }
 
-    private static void reopen(Exchange exchange, Approval found) {
+    private void reopen(Exchange exchange, Approval found) {
         requireAmount(exchange.key().limits(), found.request());
-        commit(exchange, found, new ApprovalCommand.Reopen(found.request().id(), Requesters.of(exchange)));
+        decide(exchange, found, new ApprovalCommand.Reopen(found.request().id(), Requesters.of(exchange)));
     }
 
-    private void drive(Exchange exchange, Approval found, ApprovalCommand.Step step) {
-        new ApprovedRequest(exchange, routeOf(found), ended -> answer(exchange, ended)).take(found, step);
-    }
-
-    /** For a step that makes no request. */
-    private static void commit(Exchange exchange, Approval found, ApprovalCommand.Step step) {
-        boolean hasRounds = exchange.placement().featureLevel().atLeast(FeatureLevel.V0_8);
-        exchange.write(
-                Allowance.home(exchange),
-                PartTag.APPROVALS.address(hasRounds ? ApprovalCommand.InRound.of(found, step) : step),
-                answer -> answer(exchange, Approval.read(answer)));
+    private void decide(Exchange exchange, Approval found, ApprovalCommand.Step step) {
+        Consumer<Approval> show = now -> {
+            if (step instanceof ApprovalCommand.Reject && now.status() == Approval.Status.COMPLETED) {
+                throw Problem.of(Verdict.ALREADY_DECIDED);
+            }
+            answer(exchange, now);
+        };
+        if (exchange.placement().featureLevel().atLeast(FeatureLevel.V0_8)) {
+            new ApprovedRequest(exchange, routeOf(found), show).decide(found, step);
+        } else {
+            exchange.write(
+                    Allowance.home(exchange),
+                    PartTag.APPROVALS.address(step),
+                    answer -> show.accept(Approval.read(answer)));
+        }
     }
 
     private static void answer(Exchange exchange, Approval approval) {

@@ -187,10 +187,12 @@ public final class Directory implements StateMachine {
         }
     }
 
+    /** For a cluster that takes another's place. It can't know what that one's operators last said, so every call dated by it is late. */
     static byte[] imageOf(Placement placement) {
         Encoder image = new Encoder();
         placement.write(image);
-        return image.list(List.<Long>of(), (id, to) -> to.number(id)).toBytes();
+        Fences.ofAllSubjects(placement.version()).write(image.list(List.<Long>of(), (id, to) -> to.number(id)));
+        return image.toBytes();
     }
 
     @Override

@@ -3,6 +3,7 @@ package pay.tessaly.cluster.directory;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 
@@ -14,6 +15,12 @@ final class Fences {
     private static final int SLOTS = 1024;
 
     private final SortedMap<Integer, Long> versions = new TreeMap<>();
+
+    static Fences ofAllSubjects(long version) {
+        Fences fences = new Fences();
+        IntStream.range(0, SLOTS).forEach(slot -> fences.versions.put(slot, version));
+        return fences;
+    }
 
     boolean stop(DirectoryCommand.Fenced command) {
         return command.subjects().stream()

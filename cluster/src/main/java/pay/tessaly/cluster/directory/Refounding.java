@@ -18,6 +18,9 @@ import pay.tessaly.cluster.store.ShardFiles;
  * and keeps the name, which is all that the outside world knows it by.
  */
 public final class Refounding {
+    /** More than any cluster uses. A lost cluster went on from its copy, so its callers may hold any version below the next multiple. */
+    private static final long VERSIONS_OF_A_CLUSTER = 1_000_000_000;
+
     private final Placement placement;
 
     /**
@@ -56,9 +59,10 @@ public final class Refounding {
                             shard.id(), shard.kind(), shard.index(), place.assignments(), place.preferred(), null);
                 })
                 .toList();
+        long version = (old.version() / VERSIONS_OF_A_CLUSTER + 1) * VERSIONS_OF_A_CLUSTER;
         // Founded from the start, so that nodes with empty folders count as having lost data and can't outvote a copy.
-        placement =
-                new Placement(clusterId, 1, true, members, shards, settings).at(ClusterLevel.at(FeatureLevel.LATEST));
+        placement = new Placement(clusterId, version, true, members, shards, settings)
+                .at(ClusterLevel.at(FeatureLevel.LATEST));
     }
 
     /** As many as before, unless there are too few nodes for five. */

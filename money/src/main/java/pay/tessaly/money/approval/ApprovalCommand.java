@@ -32,6 +32,16 @@ public sealed interface ApprovalCommand extends Encodable {
     /** The answer is the {@link Approval}, and from V0_8 its {@link Making} if it is approved. */
     sealed interface Step extends ApprovalCommand {
         String id();
+
+        /** Whether a person's step would change an approval that has this status. */
+        default boolean decides(Approval.Status status) {
+            return switch (this) {
+                case Approve _ -> status == Approval.Status.AWAITING_APPROVAL;
+                case Reject _ -> status.isOpen();
+                case Reopen _ -> !status.isOpen() && status != Approval.Status.COMPLETED;
+                case Aim _, GiveUp _, Finish _ -> false;
+            };
+        }
     }
 
     record Approve(String id, Requester by) implements Step {}

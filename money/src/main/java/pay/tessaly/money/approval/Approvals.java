@@ -106,6 +106,10 @@ public final class Approvals implements Part {
             return Verdict.NOT_FOUND;
         }
         Verdict verdict = isAsSeen.test(found) ? take(step, found, nowMs, effects) : Verdict.ALREADY_DECIDED;
+        if (verdict == Verdict.OK || verdict == Verdict.ALREADY_DECIDED) {
+            // Its caller has had their say on this round, even if that changed nothing.
+            effects.carriedOut();
+        }
         if (verdict != Verdict.OK) {
             return verdict;
         }

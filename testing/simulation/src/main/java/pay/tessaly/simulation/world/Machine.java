@@ -394,7 +394,7 @@ public final class Machine {
         }
     }
 
-    void handle(Request request, Consumer<Response> respond) {
+    public void handle(Request request, Consumer<Response> respond) {
         if (isUp()) {
             int reactor = new ReactorRoles(loops.size()).frontOf(time.random().nextInt(loops.size()));
             Handler handler = handlers.computeIfAbsent(reactor, requireNonNull(server)::handler);

@@ -206,6 +206,35 @@ class ApprovalOnceTest {
     }
 
     @Test
+    void lateCopiesOfDecisionsLeaveAReopenedRequestAlone() {
+        String ann = clerk();
+        String approval = approvedInAPause(ann);
+        api.world.client().nameRequests("first");
+        decide(approval, "approve");
+        decide(approval, "reject");
+        api.takes("POST /v1/intake/payouts/resume");
+        assertThat(api.call(ann, "POST " + approval + "/reopen").text("status")).isEqualTo("awaiting_approval");
+
+        assertThat(decide(approval, "approve").text("code")).isEqualTo("already_decided");
+        assertThat(decide(approval, "reject").text("code")).isEqualTo("already_decided");
+
+        api.world.client().nameRequests("second");
+        assertThat(decide(approval, "reject").text("status")).isEqualTo("rejected");
+        api.world.client().nameRequests("first");
+        assertThat(api.call(ann, "POST " + approval + "/reopen").text("code")).isEqualTo("already_decided");
+    }
+
+    @Test
+    void anApprovalThatGot504GoesOnUnderItsRequestId() {
+        String ann = clerk();
+        api.world.client().nameRequests("first");
+        String approval = approvedInAPause(ann);
+        api.takes("POST /v1/intake/payouts/resume");
+
+        assertThat(decide(approval, "approve").text("status")).isEqualTo("completed");
+    }
+
+    @Test
     void itIsNotMadeInTheNameOfARevokedKey() {
         String approval = approvedInAPause(clerk());
         api.takes("DELETE /v1/keys/ann");

@@ -1,0 +1,40 @@
+package pay.tessaly.simulation.backup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.http.Headers;
+import pay.tessaly.http.Request;
+import pay.tessaly.simulation.world.Client;
+
+/** An administrative call that the lost cluster dated is late at its successor. */
+class VersionsAfterRestoreTest {
+    private final Shop shop = new Shop();
+
+    @Test
+    void aLateCopyEndsNoPause() {
+        shop.backUp();
+        for (int round = 0; round < 20; round++) {
+            shop.call("POST", "/v1/intake/refunds/pause", "");
+            shop.call("POST", "/v1/intake/refunds/resume", "");
+        }
+        String version = Long.toString(shop.world.placement().orElseThrow().version());
+        shop.restoreAndPromote();
+        shop.steps.resume("{}");
+        shop.call("POST", "/v1/intake/payouts/pause", "");
+
+        Headers dated = Headers.of("authorization", "Bearer " + Client.ADMIN_KEY, "tpay-settings-version", version);
+        List<Integer> statuses = new ArrayList<>();
+        shop.world
+                .anyMachine()
+                .handle(
+                        new Request("POST", "/v1/intake/payouts/resume", dated, new byte[0]),
+                        answer -> statuses.add(answer.status()));
+        shop.world.time().passMs(5000);
+
+        assertThat(statuses).containsExactly(412);
+        assertThat(shop.call("GET", "/v1/intake", "").text("payouts")).isEqualTo("paused");
+    }
+}
