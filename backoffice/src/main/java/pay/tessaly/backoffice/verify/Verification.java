@@ -1,7 +1,11 @@
 package pay.tessaly.backoffice.verify;
 
+import static java.util.Objects.requireNonNullElse;
+
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +17,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.replica.Extent;
 import pay.tessaly.cluster.replica.RemoteReplica;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -27,6 +32,9 @@ import pay.tessaly.money.pending.FundsCheck;
 /**
  * Checks one shard's replicas in turn, each against a snapshot of itself. Under load the snapshots are of different
  * moments, so each replica's head is noted at every snapshot's number of entries, and those are compared.
+ *
+ * <p>A replica that has left records out would pass that for one that lags. So each must also apply the log as far as the
+ * snapshot with the longest history, and must then have that whole history. Snapshots of one log entry must be equal.
  */
 final class Verification {
     /** Records or accounts in a step: a few milliseconds of the background thread, which followers apply on too. */
@@ -47,6 +55,9 @@ final class Verification {
 
     private static final int MAX_MOVE_PAUSES = 120;
 
+    /** How long a replica may take to apply the entry at which all are compared. */
+    private static final long MAX_LAG_MS = 60_000;
+
     // It asks again after a fault of the store, tells its callers if that goes on, and at last gives up its turn.
     private static final long STORE_PAUSE_MS = 1000;
     private static final long UNTOLD_STORE_WAIT_MS = 10_000;
@@ -58,7 +69,15 @@ final class Verification {
         }
     }
 
-    private record Subject(RemoteReplica replica, AssignedReplica assigned, Snapshot snapshot) {}
+    private record Subject(RemoteReplica replica, AssignedReplica assigned, Snapshot snapshot) {
+        long index() {
+            return snapshot.applied().index();
+        }
+
+        long end() {
+            return snapshot.historyEnd();
+        }
+    }
 
     private enum Next {
         COMPARE,
@@ -67,16 +86,23 @@ final class Verification {
     }
 
     /** Its steps run on the background thread, one at a time. */
-    private record Checks(JournalCheck journal, FundsCheck funds) {
+    private record Checks(JournalCheck journal, FundsCheck funds, HistoryDigest digest, long end) {
+        boolean wants(long position) {
+            return position < end || !digest.isWhole();
+        }
+
         /** Returns whether there may be more among these records. */
-        boolean readSome(Records records, long end) {
+        boolean readSome(Records records) {
             for (int left = STEP_ITEMS; left > 0; left--) {
-                ShardHistory.Item item = records.position() < end ? records.next() : null;
+                ShardHistory.Item item = wants(records.position()) ? records.next() : null;
                 if (item == null) {
                     return false;
                 }
-                funds.add(item);
-                journal.add(item);
+                digest.add(item);
+                if (item.position() < end) {
+                    funds.add(item);
+                    journal.add(item);
+                }
             }
             return true;
         }
@@ -103,6 +129,11 @@ final class Verification {
     private final Map<Long, Witness> heads = new HashMap<>();
     private final List<String> faults = new ArrayList<>();
     private Head head = Head.NONE;
+
+    /** Of the first snapshot with the longest history. Every replica is compared at its entry. */
+    private Extent furthest = new Extent(0, Records.START);
+
+    private @Nullable Witness furthestHistory;
     private long entriesRead;
     private int replicasChecked;
     private int accounts;
@@ -139,10 +170,31 @@ final class Verification {
 
     private void takeSnapshot(int replicaId) {
         if (replicaId == shard.replicas()) {
-            checkNext();
+            furthest = unchecked.stream()
+                    .map(each -> new Extent(each.index(), each.end()))
+                    .max(Comparator.comparingLong(Extent::end).thenComparingLong(each -> -each.index()))
+                    .orElse(furthest);
+            List<Subject> all = List.copyOf(unchecked);
+            sideline.compute(() -> compareImages(all), found -> {
+                faults.addAll(found);
+                later(this::checkNext);
+            });
         } else {
             takeSnapshot(replicaId, () -> takeSnapshot(replicaId + 1));
         }
+    }
+
+    private static List<String> compareImages(List<Subject> subjects) {
+        Map<Long, Subject> byIndex = new HashMap<>();
+        List<String> found = new ArrayList<>();
+        for (Subject subject : subjects) {
+            Subject first = byIndex.computeIfAbsent(subject.index(), _ -> subject);
+            if (!Arrays.equals(first.snapshot.image(), subject.snapshot.image())) {
+                found.add(subject.assigned.name() + " has another state than " + first.assigned.name()
+                        + " at log entry " + subject.index());
+            }
+        }
+        return found;
     }
 
     private void takeSnapshot(int replicaId, Runnable then) {
@@ -180,9 +232,7 @@ final class Verification {
     private void checkNext() {
         Subject subject = unchecked.poll();
         if (subject != null) {
-            long maxBytes = Runtime.getRuntime().maxMemory() / HEAP_SHARE;
-            JournalCheck journal = new JournalCheck(subject.snapshot.image(), headsWanted, maxBytes);
-            fetch(subject, new Checks(journal, new FundsCheck(journal.scan(), maxBytes)), Records.START);
+            awaitFurthest(subject, subject.index(), reactor.loop().nowMs());
             return;
         }
         if (head.entries() < earlier.entries()) {
@@ -191,8 +241,27 @@ final class Verification {
         stop();
     }
 
+    private void awaitFurthest(Subject subject, long applied, long sinceMs) {
+        if (applied >= furthest.index()) {
+            long maxBytes = Runtime.getRuntime().maxMemory() / HEAP_SHARE;
+            JournalCheck journal = new JournalCheck(subject.snapshot.image(), headsWanted, maxBytes);
+            FundsCheck funds = new FundsCheck(journal.scan(), maxBytes);
+            fetch(subject, new Checks(journal, funds, new HistoryDigest(furthest.end()), subject.end()), Records.START);
+            return;
+        }
+        subject.replica.appliedIndex(reactor.bulkhead().around(now -> {
+            if (now == null) {
+                onSilence(subject.assigned, "stopped answering", this::checkNext);
+            } else if (reactor.loop().nowMs() - sinceMs > MAX_LAG_MS) {
+                onSilence(subject.assigned, "doesn't reach log entry " + furthest.index(), this::checkNext);
+            } else {
+                reactor.loop().schedule(WAIT_MS, () -> later(() -> awaitFurthest(subject, now, sinceMs)));
+            }
+        }));
+    }
+
     private void fetch(Subject subject, Checks checks, long from) {
-        if (from >= subject.snapshot.historyEnd()) {
+        if (!checks.wants(from)) {
             compare(subject, checks);
             return;
         }
@@ -200,7 +269,12 @@ final class Verification {
                 from,
                 reactor.bulkhead().around(bytes -> {
                     storeFault = null;
-                    if (bytes == null || bytes.length == 0) {
+                    if (bytes != null && bytes.length == 0 && from >= subject.end()) {
+                        onSilence(
+                                subject.assigned,
+                                "lacks the records from byte " + from + asOfFurthest(),
+                                this::checkNext);
+                    } else if (bytes == null || bytes.length == 0) {
                         onSilence(subject.assigned, "stopped answering at byte " + from, this::checkNext);
                     } else {
                         later(() -> read(subject, checks, new Records(bytes, from)));
@@ -229,7 +303,7 @@ final class Verification {
 
     private void read(Subject subject, Checks checks, Records records) {
         long before = checks.journal.entries();
-        sideline.compute(() -> checks.readSome(records, subject.snapshot.historyEnd()), hasMore -> {
+        sideline.compute(() -> checks.readSome(records), hasMore -> {
             entriesRead += checks.journal.entries() - before;
             later(hasMore ? () -> read(subject, checks, records) : () -> fetch(subject, checks, records.position()));
         });
@@ -261,9 +335,18 @@ final class Verification {
                 head = new Head(entries, hash);
             }
         });
+        Witness own = new Witness(subject.assigned.name(), Long.toHexString(checks.digest.value()));
+        furthestHistory = requireNonNullElse(furthestHistory, own);
+        if (!furthestHistory.hash.equals(own.hash)) {
+            faults.add(own.name + " has other records than " + furthestHistory.name + asOfFurthest());
+        }
         accounts = Math.max(accounts, check.accounts());
         replicasChecked++;
         later(this::checkNext);
+    }
+
+    private String asOfFurthest() {
+        return " at log entry " + furthest.index();
     }
 
     private void later(Runnable step) {

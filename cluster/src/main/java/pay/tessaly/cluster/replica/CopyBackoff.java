@@ -42,7 +42,11 @@ final class CopyBackoff {
         }
         if (nowMs >= nextPollMs) {
             nextPollMs = nowMs + POLL_MS;
-            new RemoteReplica(reactor.router(), shard, address).appliedIndex(index -> onSourceIndex(index, nowMs));
+            new RemoteReplica(reactor.router(), shard, address).appliedIndex(index -> {
+                if (index != null) {
+                    onSourceIndex(index, nowMs);
+                }
+            });
         }
         return false;
     }

@@ -85,7 +85,7 @@ final class LogMending {
             entries.forEach(log.salvage()::add);
             if (entries.isEmpty()) {
                 askedReplicaId = (asked + 1) % placement.shard(shard).replicas();
-                peer.appliedIndex(index -> source = index >= missing.index() ? asked : source);
+                peer.appliedIndex(index -> source = index != null && index >= missing.index() ? asked : source);
             }
         });
     }

@@ -3,7 +3,6 @@ package pay.tessaly.cluster.replica;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -132,13 +131,30 @@ public record RemoteReplica(Router router, int shard, String address) {
                 then);
     }
 
-    /** Gives nothing if there is no answer. From level V0_3 on. */
-    void appliedIndex(LongConsumer then) {
-        fetch(out -> out.number(Export.APPLIED_INDEX), bytes -> {
-            if (bytes != null) {
-                then.accept(new Decoder(bytes).number());
+    /** From level V0_3 on. */
+    public void appliedIndex(Consumer<@Nullable Long> then) {
+        fetch(
+                out -> out.number(Export.APPLIED_INDEX),
+                bytes -> then.accept(bytes == null ? null : new Decoder(bytes).number()));
+    }
+
+    /** It costs the replica an image, as only a snapshot has both numbers in every release. */
+    void extent(Consumer<@Nullable Extent> then) {
+        fetch(out -> out.number(Export.SNAPSHOT), answer -> {
+            if (answer == null) {
+                then.accept(null);
+                return;
             }
+            Decoder in = new Decoder(answer);
+            long historyEnd = in.number();
+            in.count();
+            then.accept(new Extent(LogPosition.read(in).index(), historyEnd));
         });
+    }
+
+    /** Whether the replica, which has this id, counts in quorums and knows of no loss in its log. False if it doesn't answer. */
+    void isSound(int replicaId, Consumer<Boolean> then) {
+        fetch(out -> out.number(Export.FENCE).number(replicaId).number(0), answer -> then.accept(answer != null));
     }
 
     /** Like {@link #history}, for a position that a client gave. */
