@@ -108,6 +108,29 @@ public interface ShardHistory {
      */
     boolean scan(long from, Predicate<Item> visitor);
 
+    /** A position at or before this one from which a {@link #scan} can start. */
+    default long scanStartFor(long position) {
+        return 0;
+    }
+
+    /**
+     * Where the record starts that has this position, or the end. It is for a position that a leader has put into the log. If that
+     * leader's history was wrong and has been set aside, the position may lie inside a record of this one.
+     *
+     * @throws Evicted if that record has yet to be fetched
+     */
+    default long startOfRecordAt(long position) {
+        if (scan(position, _ -> false)) {
+            return position;
+        }
+        long[] start = {scanStartFor(position)};
+        scan(start[0], item -> {
+            start[0] = item.next() <= position ? item.next() : item.position();
+            return item.next() <= position;
+        });
+        return start[0];
+    }
+
     /** The position that the next record will get. */
     long end();
 }

@@ -56,6 +56,7 @@ import pay.tessaly.cluster.route.MessageBatcher;
 import pay.tessaly.cluster.route.Relay;
 import pay.tessaly.cluster.route.Router;
 import pay.tessaly.cluster.route.View;
+import pay.tessaly.cluster.statemachine.Arbiter;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.store.DamageCounts;
@@ -104,7 +105,12 @@ public final class Node {
     private UnaryOperator<StateMachine.Factory> wrapper = UnaryOperator.identity();
 
     /** Reads the node's data. Nothing runs until {@link #start}. */
-    public Node(NodeConfig config, Host host, List<SplitPlanner.Kind> splittable, StateMachine.Factory stateMachines) {
+    public Node(
+            NodeConfig config,
+            Host host,
+            List<SplitPlanner.Kind> splittable,
+            StateMachine.Factory stateMachines,
+            Arbiter arbiter) {
         self = config.self();
         network = host.network();
         workers = host.workers();
@@ -162,6 +168,8 @@ public final class Node {
                 config.lossConsent(),
                 storage,
                 all,
+                arbiter,
+                config.newestLevel(),
                 new Semaphore(MAX_IMPORTS),
                 new Semaphore(MAX_IMPORTS),
                 departure,

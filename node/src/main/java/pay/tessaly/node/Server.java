@@ -34,6 +34,7 @@ import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.http.Handler;
 import pay.tessaly.money.part.ShardState;
+import pay.tessaly.money.pending.MissedFunds;
 
 /** One node of Tessaly Pay, apart from its sockets and files: the cluster member, its shards' services, and the API. */
 public final class Server {
@@ -67,7 +68,7 @@ public final class Server {
         feedSorter = host.workers().get();
 
         meters = new NodeMeters(host);
-        node = new Node(config.node(), host, ShardKinds.SPLITTABLE, this::stateMachine);
+        node = new Node(config.node(), host, ShardKinds.SPLITTABLE, this::stateMachine, MissedFunds::between);
         node.archive()
                 .cutBy(new CutPlan(
                         CutOrder::of,

@@ -7,9 +7,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Evicted;
@@ -21,6 +24,8 @@ import pay.tessaly.money.reconcile.Movement;
 
 /** Scans a shard's history for the operations that it has made, and keeps those that have yet to meet their row. */
 final class WaitingRecords {
+    private static final Logger LOG = LoggerFactory.getLogger(WaitingRecords.class);
+
     /** With so many, the scan stops. */
     private static final int MAX_RECORDS = 20_000;
 
@@ -56,6 +61,7 @@ final class WaitingRecords {
     private final Queue<Waiting> unsorted = new PriorityQueue<>(Comparator.comparingLong(Waiting::position));
 
     private boolean isDecoding;
+    private boolean isInherited;
     private long scanned;
     private long judgedUpToMs = Matching.NEVER;
 
@@ -67,6 +73,9 @@ final class WaitingRecords {
 
     /** Scans a few records. Returns whether more are ready, and not just being decoded. */
     boolean scan(Rows rows) {
+        if (isInherited && Evicted.interrupts(this::alignInherited)) {
+            return false;
+        }
         if (mayHaveOthers()) {
             return !Evicted.interrupts(this::sortEvicted);
         }
@@ -86,6 +95,34 @@ final class WaitingRecords {
             decoded = next.isUsedUp() ? null : next;
         }
         return !isDecoding && canScan() && (decoded != null || (next != null && next.hasLeftSome));
+    }
+
+    /**
+     * A leader whose history was wrong has saved positions that don't fit this one. The scan then goes back to the first record that
+     * may still wait. It may meet some again whose rows are used up, and those become breaks.
+     */
+    private void alignInherited() {
+        LongSummaryStatistics waiting = positionByKey.values().longStream().summaryStatistics();
+        if (history.startOfRecordAt(scanned) != scanned || (size() > 0 && isInsideRecord(waiting.getMax()))) {
+            long restart = history.startOfRecordAt(Math.min(scanned, waiting.getMin()));
+            LOG.error(
+                    "reconciliation goes on from byte {} of the history",
+                    restart,
+                    new IllegalStateException("its saved progress, at byte " + scanned + ", is of another history"));
+            scanned = restart;
+            positionByKey.clear();
+            unsorted.clear();
+        }
+        isInherited = false;
+    }
+
+    /** The scan mustn't wait for the store to tell. */
+    private boolean isInsideRecord(long position) {
+        try {
+            return history.startOfRecordAt(position) != position;
+        } catch (Evicted _) {
+            return false;
+        }
     }
 
     private void decodeNext() {
@@ -214,6 +251,7 @@ final class WaitingRecords {
 
     void load(Decoder in) {
         scanned = in.number();
+        isInherited = true;
         for (int left = in.count(); left > 0; left--) {
             long key = in.number();
             long position = scanned - in.number();

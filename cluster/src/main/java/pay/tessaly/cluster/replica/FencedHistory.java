@@ -65,6 +65,16 @@ final class FencedHistory implements ShardHistory {
     }
 
     @Override
+    public long scanStartFor(long position) {
+        return own().scanStartFor(position);
+    }
+
+    @Override
+    public long startOfRecordAt(long position) {
+        return own().startOfRecordAt(position);
+    }
+
+    @Override
     public long end() {
         return own().end();
     }

@@ -233,6 +233,11 @@ final class LazyApplier implements Encodable, Images {
         }
     }
 
+    /** Whether the history has the records of every batch. */
+    boolean isCurrent() {
+        return waiting.isEmpty();
+    }
+
     /** For how many ticks the oldest batch has waited. */
     long lagTicks() {
         return waiting.isEmpty() ? 0 : ticks - waiting.element().addedTick;

@@ -93,6 +93,11 @@ final class LeadershipTransfer {
                 .orElse(Shard.NO_REPLICA_ID);
     }
 
+    /** For one that is elected and mustn't lead: a peer that may, or {@link Shard#NO_REPLICA_ID}. */
+    int willingSuccessor(Consensus group) {
+        return willing(reactor.view().placement(), group).findFirst().orElse(Shard.NO_REPLICA_ID);
+    }
+
     /** At each tick, it tells the peers if they shouldn't hand the shard to this replica. */
     void tell(PeerLink peers, boolean isCold) {
         if (seemsCutOff() || isIsolated(ISOLATION_MS) || departure.hasBegun() || isCold) {

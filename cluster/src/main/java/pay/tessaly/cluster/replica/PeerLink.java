@@ -43,7 +43,9 @@ final class PeerLink {
         /** See {@link ContinuityWatch}. Since V0_6. */
         CONTINUITY,
         /** Answers {@link #LEAVING}, if most nodes have just heard the sender. Since V0_6. */
-        IN_TOUCH;
+        IN_TOUCH,
+        /** A {@link Tally}. Since V0_8. */
+        TALLY;
 
         static final List<Kind> ALL = List.of(values());
 

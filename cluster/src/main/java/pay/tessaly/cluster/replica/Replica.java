@@ -52,6 +52,7 @@ final class Replica {
     private final Rivalry rivalry;
     private final Evictor evictor;
     private final Refill refill;
+    private final Agreement agreement;
 
     /** Null while it is being loaded. */
     private @Nullable LazyApplier stateMachine;
@@ -83,6 +84,7 @@ final class Replica {
         disposal = new Disposal(reactor, shared.node(), store.log());
         backoff = new CopyBackoff(reactor, id);
         evictor = new Evictor(reactor, id, store, shared.storage().budget());
+        agreement = new Agreement(reactor, shared, id, store, onCorrupt);
         rivalry = new Rivalry(reactor, shared.node(), id);
         nextImportMs = reactor.loop().nowMs();
         nextScrubMs = nextImportMs;
@@ -91,6 +93,7 @@ final class Replica {
 
     /** @param damage what stopped the last replica of this shard here, if anything */
     void load(@Nullable CorruptException damage) {
+        agreement.readMarks();
         store.load(damage, this::onLoaded);
     }
 
@@ -122,6 +125,7 @@ final class Replica {
         if (finished != null) {
             isReplaying = false;
             stateMachine = finished;
+            agreement.start();
             place();
         }
     }
@@ -274,6 +278,9 @@ final class Replica {
             nextScrubMs = nowMs + SCRUB_EVERY_MS;
             store.scrub();
         }
+        if (voter != null) {
+            agreement.tick(applier);
+        }
         applier.lendIfDue();
     }
 
@@ -297,6 +304,10 @@ final class Replica {
                 || (mayTell && !store.scrubber().damaged().isEmpty());
     }
 
+    Agreement agreement() {
+        return agreement;
+    }
+
     long applyLagTicks() {
         return stateMachine == null ? 0 : stateMachine.lagTicks();
     }
@@ -314,7 +325,9 @@ final class Replica {
     }
 
     void onCall(Message call, Consumer<Answer> reply) {
-        if (call.type() == Message.Type.FETCH) {
+        if (call.type() == Message.Type.FETCH && agreement.withholds(call.body())) {
+            reply.accept(Answer.unavailable("this replica differs from a peer"));
+        } else if (call.type() == Message.Type.FETCH) {
             export.serve(call.body(), stateMachine == null ? null : stateMachine.current(), reply);
         } else if (voter == null) {
             reply.accept(notHere(call, Shard.NO_REPLICA_ID));
@@ -339,6 +352,7 @@ final class Replica {
         Semaphore permits = isMovingIn() ? shared.moves() : shared.imports();
         if (running == null
                 && !lacksRoomForMove()
+                && (voter == null || agreement.mayCopyFrom(replicaId))
                 && (voter != null || !heir.isAsking())
                 && stateMachine != null
                 && reactor.loop().nowMs() >= nextImportMs
@@ -447,6 +461,7 @@ final class Replica {
         custody.reclaim();
         endTakingOver();
         refill.stop();
+        agreement.close();
         if (voter != null) {
             voter.pause();
         }

@@ -11,12 +11,14 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.archive.upload.Archiver;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.route.Message;
+import pay.tessaly.cluster.statemachine.Arbiter;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.store.OldFolder;
@@ -40,6 +42,8 @@ public final class Replicas {
             LossConsent lossConsent,
             Storage storage,
             StateMachine.Factory stateMachines,
+            Arbiter arbiter,
+            FeatureLevel build,
             Semaphore imports,
             Semaphore moves,
             Departure departure,

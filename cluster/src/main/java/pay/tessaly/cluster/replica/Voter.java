@@ -53,9 +53,14 @@ final class Voter implements Consensus.Owner {
     private final ForkWatch forks;
     private final LogMending mending;
     private final ContinuityWatch continuity;
+    private final Agreement agreement;
     private @Nullable LazyApplier stateMachine;
     private @Nullable Consensus consensus;
     private @Nullable ProposalBatcher batcher;
+
+    /** The entry whose commit began a term as leader that the {@link Agreement} keeps it from serving in. */
+    private @Nullable LogPosition heldTerm;
+
     private boolean hasTakenPart;
     private long ledMs;
     private long excludedUntilMs;
@@ -65,6 +70,7 @@ final class Voter implements Consensus.Owner {
         this.reactor = reactor;
         this.shared = shared;
         this.replica = replica;
+        agreement = replica.agreement();
         this.log = log;
         this.shardId = shard.id();
         this.replicaId = replicaId;
@@ -153,6 +159,7 @@ final class Voter implements Consensus.Owner {
             consensus.stop();
         }
         consensus = null;
+        heldTerm = null;
         stateMachine = null;
         reactor.view().witness(shardId, View.NOT_WITNESSED);
     }
@@ -225,6 +232,7 @@ final class Voter implements Consensus.Owner {
         if (shared.departure().hasBegun()) {
             prepareToStop();
         }
+        obeyAgreement();
         if (batcher != null) {
             // If a duty meets a damaged record, the replica stops inside this call, and the batcher is null after it.
             batcher.tick();
@@ -238,7 +246,28 @@ final class Voter implements Consensus.Owner {
         }
         // A replica that still lacks part of its history asks not to be made leader, since it would have to fetch every
         // old record from a peer.
-        handOver.tell(peers, shared.warmUp().holdsBack() || (stateMachine != null && replica.isShort()));
+        handOver.tell(
+                peers,
+                shared.warmUp().holdsBack() || !agreement.mayLead() || (stateMachine != null && replica.isShort()));
+        agreement.tell(peers);
+    }
+
+    /** One that mustn't lead may still be elected, since its log may be the only one that has every commit. It passes that on. */
+    private void obeyAgreement() {
+        if (batcher != null && !batcher.hasFailed() && !agreement.mayLead()) {
+            batcher.fail();
+        }
+        if (heldTerm == null || consensus == null || !consensus.isLeader() || heldTerm.term() != log.term()) {
+            heldTerm = null;
+        } else if (agreement.mayLead()) {
+            lead(heldTerm.index());
+        } else if (consensus.earlierLeaseLeftMs() == 0) {
+            int successor = handOver.willingSuccessor(consensus);
+            if (successor != Shard.NO_REPLICA_ID) {
+                heldTerm = null;
+                consensus.handOver(successor);
+            }
+        }
     }
 
     /**
@@ -252,7 +281,7 @@ final class Voter implements Consensus.Owner {
     /** A silent peer must be out first. Otherwise this replica would wait for it at its next start. */
     private void prepareToStop() {
         long nowMs = reactor.loop().nowMs();
-        boolean isHopeless = consensus == null || nowMs - ledMs > LEADERLESS_MS;
+        boolean isHopeless = consensus == null || nowMs - ledMs > LEADERLESS_MS || agreement.isCondemned();
         shared.departure().setReleased(shardId, isHopeless || nowMs < mayStopUntilMs || mayStop(replicaId), nowMs);
         if (batcher == null) {
             peers.broadcast(Kind.STOPPING, _ -> {});
@@ -357,6 +386,7 @@ final class Voter implements Consensus.Owner {
                 roll.onAnswer(from, RollCall.Answer.read(message));
                 continuity.onRollCall(from, roll.saysItTakesPart(from));
             }
+            case TALLY -> agreement.onTally(from, Tally.read(message));
             case CONTINUITY -> {
                 if (keepsContinuity()) {
                     continuity.receive(from, consensus != null && consensus.leader() == from, message);
@@ -381,20 +411,29 @@ final class Voter implements Consensus.Owner {
             }
             applier.add(committed.batch());
             if (isLeader() && committed.position().term() == log.term()) {
-                handOver.postponeHandBack();
-                batcher = new ProposalBatcher(
-                        reactor,
-                        shardId,
-                        requireNonNull(consensus),
-                        this::lacksRoom,
-                        applier.toLead(),
-                        replica::guarded,
-                        replica.newGate(applier, this::runAsLeader),
-                        continuity,
-                        committed.position().index());
-                replica.publish();
+                heldTerm = committed.position();
+                if (agreement.mayLead()) {
+                    lead(heldTerm.index());
+                }
             }
         });
+    }
+
+    private void lead(long firstEntry) {
+        LazyApplier applier = requireNonNull(stateMachine);
+        heldTerm = null;
+        handOver.postponeHandBack();
+        batcher = new ProposalBatcher(
+                reactor,
+                shardId,
+                requireNonNull(consensus),
+                this::lacksRoom,
+                applier.toLead(),
+                replica::guarded,
+                replica.newGate(applier, this::runAsLeader),
+                continuity,
+                firstEntry);
+        replica.publish();
     }
 
     private void runAsLeader(Runnable task) {
@@ -479,16 +518,18 @@ final class Voter implements Consensus.Owner {
         State state;
         if (peers.isReplaced()) {
             state = State.RETIRED;
+        } else if (agreement.isCondemned()) {
+            state = State.HALTED;
         } else if (consensus == null) {
             state = admission.showsHalt() ? State.HALTED : State.WAITING_FOR_PEERS;
         } else if (!hasLeader()) {
             state = State.NO_LEADER;
-        } else if (!hasCaughtUp() || shared.folder().isOld(shardId)) {
+        } else if (!hasCaughtUp() || shared.folder().isOld(shardId) || !agreement.mayLead()) {
             state = State.CATCHING_UP;
         } else {
             state = replica.isShort() ? State.SHORT : State.CURRENT;
         }
-        return new ReplicaStatus(shardId, state, epoch, isLeader(), reactor.index(), 0);
+        return new ReplicaStatus(shardId, state, epoch, isLeader() && agreement.mayLead(), reactor.index(), 0);
     }
 
     private boolean hasCaughtUp() {

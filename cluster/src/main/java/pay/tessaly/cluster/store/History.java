@@ -2,6 +2,7 @@ package pay.tessaly.cluster.store;
 
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.BigEndian;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -36,6 +37,7 @@ final class History implements ShardHistory {
     private final Jobs jobs;
     private final Encoder record = new Encoder();
     private final HistoryTail tail;
+    private final RecordSums sums;
     private final HistoryCache cache;
     private final BlockCache blocks;
     private final AbsentRecords absent;
@@ -69,6 +71,7 @@ final class History implements ShardHistory {
         recentFrom = end;
         syncedUpTo = end;
         tail = new HistoryTail(end);
+        sums = new RecordSums(end);
         cache = new HistoryCache(stored);
         blocks = new BlockCache(stored.segments());
     }
@@ -85,7 +88,9 @@ final class History implements ShardHistory {
         if (tail.filling().bytes().size() + record.size() > HistoryTail.BLOCK_BYTES - HistoryFile.USUAL_RECORD_BYTES) {
             flush();
         }
-        tail.filling().bytes().checked(record);
+        Encoder block = tail.filling().bytes();
+        int start = block.size();
+        sums.add(BigEndian.getInt(block.checked(record).array(), start), end());
         return position;
     }
 
@@ -225,6 +230,13 @@ final class History implements ShardHistory {
         return true;
     }
 
+    @Override
+    public long scanStartFor(long position) {
+        return position >= writtenEnd()
+                ? writtenEnd()
+                : RecordStarts.find(stored, position).orElseThrow(() -> stored.corrupt(position));
+    }
+
     /** Tells a client's wrong position, which must not stop this replica, from damage. */
     private void requireInsideRecord(long position) {
         try {
@@ -244,6 +256,10 @@ final class History implements ShardHistory {
             return new Decoder(stored.read(position, (int) Math.min(maxBytes, writtenEnd - position)));
         }
         return new Decoder(tail.bytesAt(position, maxBytes));
+    }
+
+    RecordSums sums() {
+        return sums;
     }
 
     /** How many keys it has been given since the last call. */

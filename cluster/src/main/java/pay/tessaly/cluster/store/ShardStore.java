@@ -28,33 +28,6 @@ import pay.tessaly.cluster.host.Loop;
 public final class ShardStore {
     private static final Logger LOG = LoggerFactory.getLogger(ShardStore.class);
 
-    /**
-     * A checkpoint is due after this many log segments, and up to as many again so that shards take turns. Several at
-     * once would hold up the log's syncs.
-     */
-    private static final int CHECKPOINT_SEGMENTS = 7;
-
-    /**
-     * Below a node's capacity, that much log is a minute's sale, and a restart would take many seconds to replay it. So a checkpoint is
-     * also due after 10 to 20 s, which is as often as a full node takes them, if the log since is long and outweighs the image.
-     */
-    private static final long MS_PER_SEGMENT_ALLOWED = 1430;
-
-    /**
-     * A node replays with cold code, on cores that it shares with the compilers and with clients that repeat their requests. So a loop
-     * that is idle half of the time takes its checkpoints every 4 to 8 s. A busier one needs that time for payments.
-     */
-    private static final long MS_PER_SEGMENT_WITH_SLACK = 570;
-
-    private static final double LEAST_SHARE_OF_SEGMENTS = 0.25;
-    private static final int LOG_BYTES_PER_IMAGE_BYTE = 16;
-
-    /**
-     * A history's keys stay in memory until its next checkpoint. A short command can add many, as when funds fall due, so
-     * the node's keys bring a checkpoint on as if each took this much log. A checkout takes more log than its keys count for.
-     */
-    private static final int LOG_BYTES_PER_KEY = 64;
-
     /** The share of ticks at which a checkpoint that is merely wanted is taken, so that shards take turns then too. */
     private static final double WANTED_CHANCE = 0.05;
 
@@ -69,6 +42,7 @@ public final class ShardStore {
     private final Jobs jobs;
     private final LogState state;
     private final ShardLog log;
+    private final CheckpointPace pace;
     private final Scrubber scrubber;
     private final FetchedPages fetched;
     private final ColdTier cold;
@@ -87,13 +61,7 @@ public final class ShardStore {
     private DamageCounts.@Nullable Part loss;
     private volatile @Nullable HistoryFile stored;
     private @Nullable History history;
-    private long walPosition;
-    private long savedMs;
-    private long savedCpuUs;
     private long checkpointedEnd;
-    private long keysAtCheckpoint;
-    private double segmentsAllowed;
-    private int imageBytes;
     private int checkpointBytes;
     private volatile int copyId;
     private boolean saving;
@@ -116,6 +84,7 @@ public final class ShardStore {
         loss = recovered.loss();
         wantsCheckpoint = recovered.behindDamage();
         log = new ShardLog(shard, wal, loop, state);
+        pace = new CheckpointPace(storage, loop);
         scrubber = new Scrubber(this::file, jobs, storage.damage());
         int segmentBytes = SegmentDraft.segmentBytes(wal.segmentBytes());
         fetched = new FetchedPages(
@@ -277,6 +246,19 @@ public final class ShardStore {
         return requireNonNull(history);
     }
 
+    public RecordSums recordSums() {
+        return reclaimed().sums();
+    }
+
+    public RecordStarts recordStarts() {
+        startCopy();
+        return new RecordStarts(this::file, jobs);
+    }
+
+    public Disputes disputes() {
+        return new Disputes(storage, jobs, shard, this::file, position -> !saving && checkpointedEnd <= position);
+    }
+
     public FileCopies copies() {
         return copies;
     }
@@ -310,7 +292,7 @@ public final class ShardStore {
 
     public Snapshot snapshot(Encodable machine) {
         Pieces image = Images.of(machine);
-        imageBytes = image.size();
+        pace.onImage(image.size());
         return new Snapshot(state.applied, state.appliedMark, history().end(), image);
     }
 
@@ -324,7 +306,7 @@ public final class ShardStore {
         }
         boolean wanted = (wantsCheckpoint && loss == null)
                 || (storage.owner().marksFiles() && file().plain().equals(HistoryChecksums.Plain.ALL));
-        if (isCheckpointDue() || (!saving && wanted && loop.random().nextDouble() < WANTED_CHANCE)) {
+        if (!saving && (pace.isDue() || (wanted && loop.random().nextDouble() < WANTED_CHANCE))) {
             wantsCheckpoint = false;
             startCheckpoint(images);
         }
@@ -364,28 +346,10 @@ public final class ShardStore {
      * write-ahead log from being trimmed, and the node's other shards would fill the disk.
      */
     public void tickUnloaded() {
-        if (found != null && (halted || isMending()) && isCheckpointDue()) {
+        if (found != null && (halted || isMending()) && !saving && pace.isDue()) {
             Checkpoint old = found.checkpoint();
             save(new Snapshot(state.applied, state.appliedMark, old.historyEnd(), old.image()), () -> {}, () -> {});
         }
-    }
-
-    private boolean isCheckpointDue() {
-        double keySegments =
-                (double) (storage.keys().get() - keysAtCheckpoint) * LOG_BYTES_PER_KEY / wal.segmentBytes();
-        double segments = wal.segmentsSince(walPosition);
-        boolean isWorthOne = segments
-                >= Math.max(
-                        segmentsAllowed * LEAST_SHARE_OF_SEGMENTS,
-                        (double) LOG_BYTES_PER_IMAGE_BYTE * imageBytes / wal.segmentBytes());
-        return !saving && (Math.max(segments, keySegments) >= segmentsAllowed || (isWorthOne && isCheckpointOld()));
-    }
-
-    private boolean isCheckpointOld() {
-        long ageMs = loop.nowMs() - savedMs;
-        return ageMs >= segmentsAllowed * MS_PER_SEGMENT_ALLOWED
-                || (ageMs >= segmentsAllowed * MS_PER_SEGMENT_WITH_SLACK
-                        && (loop.cpuUs() - savedCpuUs) / 1000 < ageMs / 2);
     }
 
     /** The log is noted now, and a follower's image comes when it has applied that far. */
@@ -420,7 +384,7 @@ public final class ShardStore {
             Runnable indexing,
             Runnable then) {
         saving = true;
-        imageBytes = image.size();
+        pace.onImage(image.size());
         checkpointBytes = image.size();
         long position = draft.walPosition();
         Owner owner = storage.owner();
@@ -444,12 +408,8 @@ public final class ShardStore {
     private void saved(long position, long historyEnd) {
         saving = false;
         mayMerge = true;
-        savedMs = loop.nowMs();
-        savedCpuUs = loop.cpuUs();
-        walPosition = position;
         checkpointedEnd = historyEnd;
-        keysAtCheckpoint = storage.keys().get();
-        segmentsAllowed = CHECKPOINT_SEGMENTS + loop.random().nextDouble(CHECKPOINT_SEGMENTS);
+        pace.onSaved(position);
     }
 
     public void scrub() {
@@ -461,7 +421,7 @@ public final class ShardStore {
                 afterCheckpoint(() -> storage.damage().countRepaired(DamageCounts.Part.CHECKPOINT));
             }
         });
-        wantsCheckpoint |= loop.nowMs() - savedMs >= LOG_RELIED_ON_MS;
+        wantsCheckpoint |= pace.ageMs() >= LOG_RELIED_ON_MS;
     }
 
     /**

@@ -151,7 +151,7 @@ public final class Storage {
         wal.whenDurable(summary.end(), worker(shard), () -> {
             if (setAside) {
                 setAside(shard, "checkpoint");
-                new Outlines(disk(), folderOf(shard)).delete();
+                setAside(shard, Outlines.FOLDER);
                 setAside(shard, "history");
                 setAside(shard, SegmentFolder.NAME);
                 forget(shard);

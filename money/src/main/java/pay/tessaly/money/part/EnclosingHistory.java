@@ -172,6 +172,11 @@ public final class EnclosingHistory implements ShardHistory {
     }
 
     @Override
+    public long scanStartFor(long position) {
+        return history.scanStartFor(position);
+    }
+
+    @Override
     public long end() {
         return history.end();
     }

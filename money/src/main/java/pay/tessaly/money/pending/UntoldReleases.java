@@ -57,7 +57,7 @@ public final class UntoldReleases implements Part {
         long[] next = {Math.max(from, start)};
         int[] left = {maxRecords};
         if (next[0] < end) {
-            history.scan(next[0], item -> {
+            history.scan(history.startOfRecordAt(next[0]), item -> {
                 if (has(item)) {
                     action.accept(Funds.in(item), item.position());
                 }

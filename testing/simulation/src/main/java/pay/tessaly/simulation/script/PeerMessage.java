@@ -41,7 +41,8 @@ record PeerMessage(Machine from, Machine to, Kind kind, List<LogItem> entries, R
         PROBE_VIA,
         IMPAIRED,
         CONTINUITY,
-        IN_TOUCH
+        IN_TOUCH,
+        TALLY
     }
 
     static PeerMessage read(Machine from, Machine to, int replicas, Decoder body, Runnable arrival) {
