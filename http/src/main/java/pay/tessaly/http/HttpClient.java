@@ -229,7 +229,10 @@ public final class HttpClient implements AutoCloseable {
             long writeByNs =
                     Math.min(call.deadlineNs, decidedNs + TimeUnit.MILLISECONDS.toNanos(purpose.unwrittenMsMax));
             waiting.add(new Waiting(request, call, writeByNs));
-            grow(nowNs);
+            // Growing goes through the pool, and the sweep sees to whatever this leaves.
+            if (!version.expectsHttp2() || waiting.size() % Http2Session.STREAMS_MAX == 1) {
+                grow(nowNs);
+            }
             scheduleSweep();
         }
     }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import pay.tessaly.backoffice.events.Receiver;
+import pay.tessaly.cluster.host.Bursts;
 import pay.tessaly.cluster.host.Crossing;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.host.ReactorRoles;
@@ -19,7 +20,11 @@ import pay.tessaly.http.Ticket;
 public final class Fronts {
     private record Way(Loop home, Loop front, Crossing out, Crossing back) {
         Way(Loop home, Loop front) {
-            this(home, front, new Crossing(home, front), new Crossing(front, home));
+            this(
+                    home,
+                    front,
+                    new Crossing(home, front, Runnable::run),
+                    new Crossing(front, home, new Bursts(home::schedule)));
         }
     }
 

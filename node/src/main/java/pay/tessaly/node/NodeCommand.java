@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.api.console.SandboxRoutes;
 import pay.tessaly.cluster.Node;
+import pay.tessaly.cluster.host.Bursts;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.host.ReactorRoles;
@@ -195,7 +197,8 @@ public abstract class NodeCommand implements Callable<Integer> {
     }
 
     private static HttpClient client(EventLoop loop, URI url, Protocol protocol) {
-        return new HttpClient(loop, url, null, protocol, Fatal::runOrHalt);
+        var bursts = new Bursts((delayMs, task) -> loop.schedule(task, delayMs, TimeUnit.MILLISECONDS));
+        return new HttpClient(loop, url, null, protocol, task -> bursts.execute(() -> Fatal.runOrHalt(task)));
     }
 
     private static HttpGateway.Endpoint endpoint(EventLoop loop, URI url, Protocol protocol) {

@@ -8,10 +8,13 @@ import java.util.concurrent.Executor;
 public final class Crossing implements Executor {
     private final Executor from;
     private final Executor to;
+    private final Executor onArrival;
     private final Runnable cross = this::cross;
     private List<Runnable> gathered = new ArrayList<>();
 
-    public Crossing(Executor from, Executor to) {
+    /** @param onArrival is given each task on the other loop */
+    public Crossing(Executor from, Executor to, Executor onArrival) {
+        this.onArrival = onArrival;
         this.from = from;
         this.to = to;
     }
@@ -28,6 +31,6 @@ public final class Crossing implements Executor {
     private void cross() {
         List<Runnable> tasks = gathered;
         gathered = new ArrayList<>(tasks.size());
-        to.execute(() -> tasks.forEach(Runnable::run));
+        to.execute(() -> tasks.forEach(onArrival::execute));
     }
 }

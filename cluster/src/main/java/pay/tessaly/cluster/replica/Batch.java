@@ -25,6 +25,8 @@ public final class Batch {
     /** Those who wait for the whole batch, and have no command in it. */
     private final List<Waiter> waiters = new ArrayList<>();
 
+    private int takenBytes;
+
     private record Waiter(Consumer<Answer> reply, Answer onceCommitted) {}
 
     /** @param commands is this batch's until it is sealed */
@@ -48,13 +50,32 @@ public final class Batch {
     }
 
     boolean isFull() {
-        return commands.size() >= FULL_BYTES;
+        return commands.size() >= FULL_BYTES || takenBytes > 0;
+    }
+
+    int size() {
+        return replies.size();
+    }
+
+    /** Takes the first few commands out, as a batch of their own. Those who wait for the whole stay with the rest. */
+    Batch takeFirst(int count) {
+        Decoder in = new Decoder(commands.array(), takenBytes, commands.size());
+        for (int left = count; left > 0; left--) {
+            in.nested();
+        }
+        int end = commands.size() - in.remaining();
+        Batch first = new Batch(startedMs, new Encoder());
+        first.commands.raw(commands.array(), takenBytes, end - takenBytes);
+        takenBytes = end;
+        first.replies.addAll(replies.subList(0, count));
+        replies.subList(0, count).clear();
+        return first;
     }
 
     byte[] seal(long timeMs) {
         Encoder time = new Encoder(16).number(Math.max(1, timeMs));
-        byte[] sealed = Arrays.copyOf(time.array(), time.size() + commands.size());
-        System.arraycopy(commands.array(), 0, sealed, time.size(), commands.size());
+        byte[] sealed = Arrays.copyOf(time.array(), time.size() + commands.size() - takenBytes);
+        System.arraycopy(commands.array(), takenBytes, sealed, time.size(), commands.size() - takenBytes);
         return sealed;
     }
 

@@ -106,6 +106,7 @@ final class ProposalBatcher implements Leader {
     /** The reads whose round has ended. A later state does for them as well. */
     private final SlicedQueue<Read> confirmed;
 
+    private final BatchLimit limit = new BatchLimit();
     private final Encoder logged = new Encoder();
     private final Encoder proposed = new Encoder();
     private Encoder firstBatch = new Encoder();
@@ -342,7 +343,9 @@ final class ProposalBatcher implements Leader {
     }
 
     private void startRound() {
-        Batch batch = batches.poll();
+        Batch batch = !batches.isEmpty() && batches.element().size() > limit.commands()
+                ? batches.element().takeFirst(limit.commands())
+                : batches.poll();
         Round round = new Round(loop.nowMs(), loop.nowUs(), batch, reads);
         reads = new ArrayList<>();
         pacer.onSent(round.sentMs);
@@ -379,8 +382,10 @@ final class ProposalBatcher implements Leader {
         if (round.batch == null) {
             marking = false;
         } else {
-            leaderRole.committed(round.sentMs - round.batch.startedMs, loop.nowUs() - round.sentUs);
+            long committedUs = loop.nowUs();
+            leaderRole.committed(round.sentMs - round.batch.startedMs, committedUs - round.sentUs);
             Batch.apply(item.batch(), stateMachine, round.batch);
+            limit.onApplied(round.batch.size(), loop.nowUs() - committedUs);
             round.batch.answerWaiters();
         }
         finish(committing);

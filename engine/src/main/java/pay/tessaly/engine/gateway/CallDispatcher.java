@@ -75,7 +75,7 @@ public final class CallDispatcher {
     private final Set<String> ownCheckouts = new HashSet<>();
 
     private final Set<InFlightCall> runPayoutsAwaitingOperator = new HashSet<>();
-    private final CaptureGatherer gatherer = new CaptureGatherer(open, this::commit);
+    private final CaptureGatherer gatherer;
     private BiConsumer<InFlightCall, String> onFirstHold = (_, _) -> {};
     private StrayCallbacks onStrayAuthorization = (_, _, _) -> {};
     private Consumer<Outcome> onHoldShown = _ -> {};
@@ -98,6 +98,7 @@ public final class CallDispatcher {
             Consumer<Command> toNextLeader) {
         pauses = new Pauses(loop);
         slices = new Slices(loop, leader::later);
+        gatherer = new CaptureGatherer(open, slices, this::commit);
         leaseWaiters = new LeaseWaiters(leader, slices, this::isInDoubt, call -> call.scheduler.enqueue(call));
         gate = new CallGate(leader.gate());
         switchWitness = new SwitchWitness(
@@ -399,7 +400,7 @@ public final class CallDispatcher {
         }
         if (signers.has(inFlightCall.scheduler.place()) && inFlightCall.isOwn(outcome.operation(), fingerprint)) {
             inFlightCall.decide(outcome);
-            gatherer.release(inFlightCall);
+            gatherer.releaseAll(inFlightCall);
             return true;
         }
         inFlightCall.scheduler.mismatchedCallback(outcome.ref());
@@ -488,7 +489,7 @@ public final class CallDispatcher {
     /** Gives a call up after the term as leader. A second time does nothing. */
     void leave(InFlightCall inFlightCall) {
         briefings.include(inFlightCall);
-        gatherer.release(inFlightCall);
+        gatherer.releaseAll(inFlightCall);
         inFlightCall.end(false);
     }
 

@@ -117,6 +117,11 @@ final class CallTable {
         return other.isGathered && other.ownerText().equals(call.ownerText());
     }
 
+    /** About how many sagas have a call that is awake. */
+    int awakeSagas() {
+        return awake.size();
+    }
+
     /** A copy, in which a key may come twice. */
     IntList keys() {
         IntList keys = new IntArrayList(awake.keySet());

@@ -1,6 +1,5 @@
 package pay.tessaly.engine.gateway;
 
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.money.checkout.CheckoutCommand;
@@ -64,11 +63,6 @@ public interface Calls {
     /** Whether a lost cluster may have taken the checkout further. It is then being looked up, and nothing may change it. */
     default boolean isLookingUp(String checkout) {
         return false;
-    }
-
-    /** The ids of the checkouts whose calls the dispatcher doesn't get yet. */
-    default Stream<String> heldCheckouts() {
-        return Stream.empty();
     }
 
     /** The answer to a client's command that mustn't be committed now, or null. */

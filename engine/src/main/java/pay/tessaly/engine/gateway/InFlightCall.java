@@ -368,6 +368,7 @@ final class InFlightCall extends PackedCall {
 
     /** Takes the gateway's decision, however it was heard: in an answer, by a callback or through an operator. */
     void decide(Outcome outcome) {
+        leaveIfTermEnded();
         shown = true;
         if (kind == OperationRef.Kind.REVERSAL && outcome.result() == Outcome.Result.DECLINED) {
             decline = outcome;

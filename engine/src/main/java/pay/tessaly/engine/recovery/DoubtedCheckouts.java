@@ -8,7 +8,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Evicted;
 import pay.tessaly.base.FeatureLevel;
@@ -144,10 +143,6 @@ final class DoubtedCheckouts {
         } catch (Evicted _) {
             return null;
         }
-    }
-
-    Stream<String> ids() {
-        return reading.stream();
     }
 
     /** How many are waiting to be read. It is at least 1 while there may be more. */

@@ -191,11 +191,6 @@ final class HeldCalls {
                 .sorted(Comparator.comparing(call -> keyOf(call.ref())));
     }
 
-    /** The checkouts whose own steps are held. */
-    Stream<String> checkouts() {
-        return held.keySet().stream().filter(ref -> !isTransfer(ref)).map(OperationRef::owner);
-    }
-
     /** How many refunds and payouts the resume must still wait for. */
     int examiningCount() {
         return hasResumed() ? 0 : examining.size();
@@ -227,10 +222,14 @@ final class HeldCalls {
     void tick() {
         if (released != release()) {
             released = release();
-            List.copyOf(held.values()).stream()
-                    .filter(call -> !ending.contains(call.ref()) && !examining.contains(call.ref()))
-                    .filter(this::mayGo)
-                    .forEach(this::handOver);
+            dispatcher.slices().forEach(List.copyOf(held.keySet()).iterator(), this::handOverIfFree);
+        }
+    }
+
+    private void handOverIfFree(OperationRef ref) {
+        GatewayCall call = held.get(ref);
+        if (call != null && !ending.contains(ref) && !examining.contains(ref) && mayGo(call)) {
+            handOver(call);
         }
     }
 

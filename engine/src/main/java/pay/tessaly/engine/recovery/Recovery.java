@@ -6,7 +6,6 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.route.Answer;
@@ -279,11 +278,6 @@ public final class Recovery implements Calls {
     @Override
     public boolean isReplaying() {
         return stage() == RecoveryStage.REPLAYING;
-    }
-
-    @Override
-    public Stream<String> heldCheckouts() {
-        return doubted == null ? Stream.empty() : Stream.concat(doubted.ids(), held.checkouts());
     }
 
     @Override
