@@ -103,7 +103,7 @@ public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rule
         Order order = submit.order();
         List<GatewayOperation> shown = new ArrayList<>();
         Fanout.forEach(
-                signsOfLaterAttempts(gateways.apply(exchange.reactor()), submit),
+                signsOfLaterAttempts(exchange, submit),
                 (ref, done) -> searchAll(exchange, ref, found -> {
                     shown.addAll(found);
                     done.run();
@@ -120,15 +120,18 @@ public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rule
     }
 
     /**
-     * Without bounds, the search may never show the decline that another card has followed. An order that captures by itself matters only once
-     * it has, and all its attempts share the capture's reference. That spares each new order eight searches.
+     * Without bounds, the search may never show the decline that another card has followed. After the resume nearly every order is new. One
+     * that captures by itself is then searched for only by its capture, whose reference all attempts share. That spares it eight searches.
      */
-    private static List<OperationRef> signsOfLaterAttempts(Gateways all, CheckoutCommand.Submit submit) {
+    private List<OperationRef> signsOfLaterAttempts(Exchange exchange, CheckoutCommand.Submit submit) {
+        Gateways all = gateways.apply(exchange.reactor());
         Order order = submit.order();
         if (!order.allowsAttempts() || all.weakestProfile().promisesBounds()) {
             return List.of();
         }
-        if (!order.manualCapture() && IntStream.range(0, all.roster().count()).allMatch(all::allowsOneCaptureOnly)) {
+        if (hasResumed(exchange)
+                && !order.manualCapture()
+                && IntStream.range(0, all.roster().count()).allMatch(all::allowsOneCaptureOnly)) {
             return List.of(new OperationRef(OperationRef.Kind.CAPTURE, submit.id(), "", 1));
         }
         return IntStream.rangeClosed(2, PaymentAttempts.MAX)

@@ -129,9 +129,15 @@ public final class OtherCards implements Scenario {
                 return;
             }
             Violation.unless(
-                    reply.isSuccess() || (hasLostHistory && reply.text("code").equals("never_made")),
+                    reply.isSuccess()
+                            || (hasLostHistory
+                                    && reply.text("code")
+                                            .equals(world.gateway().playsProvider() ? "not_shown" : "never_made")),
                     "an order failed: %s",
                     reply);
+            if (reply.text("code").equals("not_shown")) {
+                forget(visit);
+            }
             if (Resource.isFinal(reply)) {
                 visit.ending = reply;
             } else {
@@ -139,6 +145,18 @@ public final class OtherCards implements Scenario {
                 time.afterMs(500, () -> follow(visit));
             }
         });
+    }
+
+    /** A provider shows no order whose cards never reached their issuers, so the shop makes that anew. */
+    private void forget(Visit visit) {
+        Violation.unless(
+                world.gateway().operations().stream()
+                        .noneMatch(each -> visit.id.equals(each.checkout())
+                                && each.type() == OperationType.AUTHORIZATION
+                                && each.status() == OperationStatus.SUCCEEDED),
+                "%s had a hold, and isn't shown",
+                visit.id);
+        visit.endingBeforeRestore = null;
     }
 
     private void act(Visit visit, Reply shown) {

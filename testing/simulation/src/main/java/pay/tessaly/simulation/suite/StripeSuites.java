@@ -2,6 +2,7 @@ package pay.tessaly.simulation.suite;
 
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.check.ReplicasAgree;
@@ -18,6 +19,9 @@ final class StripeSuites {
     private static final Map<String, Integer> VARIANTS =
             Map.of("elections", 6, "failover", 4, "faults", 10, "restore", 2, "legs", 2);
 
+    /** These leave their own set-up out, since it may add a gateway, and a cluster at Stripe has no other. */
+    private static final Map<String, Integer> ALONE = Map.of("attempts", 2, "restored-attempts", 2);
+
     private StripeSuites() {}
 
     static Stream<Listed> of(List<Listed> plain) {
@@ -31,13 +35,19 @@ final class StripeSuites {
                         new ReplicasAgree(world)),
                 FeatureLevel.LATEST,
                 world -> world.gateway().playStripe());
-        return Stream.concat(
-                Stream.of(new Listed(own, 12)),
-                GatewayVariants.variants(
-                        plain,
-                        VARIANTS,
-                        suite -> suite.variant("stripe-", StripeSuites::playWithoutFees)
-                                .after(ConnectedSellers::new)));
+        return Stream.of(
+                        Stream.of(new Listed(own, 12)),
+                        GatewayVariants.variants(plain, VARIANTS, StripeSuites::atStripe),
+                        GatewayVariants.variants(
+                                plain,
+                                ALONE,
+                                suite -> atStripe(new Suite(
+                                        suite.name(), suite.shape(), suite.scenarios(), suite.foundedAt(), _ -> {}))))
+                .flatMap(Function.identity());
+    }
+
+    private static Suite atStripe(Suite suite) {
+        return suite.variant("stripe-", StripeSuites::playWithoutFees).after(ConnectedSellers::new);
     }
 
     private static void playWithoutFees(World world) {

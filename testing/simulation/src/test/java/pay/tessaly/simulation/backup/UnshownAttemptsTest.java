@@ -58,6 +58,19 @@ class UnshownAttemptsTest {
     }
 
     @Test
+    void anOrderThatComesAgainOnlyAfterTheResumeIsFoundByItsCapture() {
+        Shop shop = Shop.atStripe();
+        shop.backUp();
+        failChallenge(shop, order(shop, "tok_3ds", "automatic"));
+        attempt(shop, 2, "tok_visa");
+        shop.restoreAndPromote();
+        shop.steps.resumeSales("{}");
+        order(shop, "tok_3ds", "automatic");
+        assertThat(shop.call("GET", PATH + "?wait=9", "").text("status")).isEqualTo("completed");
+        assertThat(shop.made(OperationType.CAPTURE)).hasSize(1);
+    }
+
+    @Test
     void aSecondCardsHoldThatWasCanceledStaysSo() {
         Shop shop = Shop.atStripe();
         order(shop, "tok_decline", "manual");
