@@ -8,11 +8,13 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.api.reconcile.Assessment;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
+import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.World;
@@ -90,6 +92,38 @@ class LateRowsTest {
     @ValueSource(longs = {9000, 200_000})
     void noVerdictComesWithoutIt(long lateMs) {
         disputeListedAfter(lateMs);
+        assertBookedByTheVerdict();
+    }
+
+    @Test
+    void norWithoutOneThatWasListedAfterTheLastSweep() {
+        disputeListedAfterTheLastSweep(0);
+        assertBookedByTheVerdict();
+    }
+
+    @Test
+    @ExpectedToFail(value = "row-after-the-last-sweep-is-missed", withExceptions = AssertionError.class)
+    void evenIfManyRowsAreNewer() {
+        disputeListedAfterTheLastSweep(100);
+        assertBookedByTheVerdict();
+    }
+
+    /** The nodes are down for most of that time, which spares the build from simulating it. */
+    private void disputeListedAfterTheLastSweep(int newerRows) {
+        world.gateway().rewriteAnswers(LateRowsTest::withoutDisputes);
+        world.gateway().control("POST", "/sim/chargebacks", "{\"count\": 1}");
+        time.passMs(5000);
+        for (int row = 0; row < newerRows; row++) {
+            world.gateway().control("POST", "/sim/fees", "{\"currency\": \"USD\", \"amount\": 1}");
+        }
+        world.machines().forEach(Machine::kill);
+        time.passMs(40 * 3_600_000L);
+        world.machines().forEach(Machine::start);
+        time.passMs(60_000);
+        world.gateway().rewriteAnswers((_, answer) -> answer);
+    }
+
+    private void assertBookedByTheVerdict() {
         long startMs = time.nowMs();
         for (long elapsedMs = 0; !isCurrent(elapsedMs); elapsedMs = time.nowMs() - startMs) {
             assertThat(elapsedMs).isLessThan(10_000);
