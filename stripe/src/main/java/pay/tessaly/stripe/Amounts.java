@@ -34,8 +34,11 @@ final class Amounts {
 
     /** One of the object's amounts. A fee may have a fraction of a krona or a shilling, which is rounded. */
     static long in(JsonNode object, String field) {
-        long amount = object.path(field).asLong(0);
-        return switch (currencyOf(object)) {
+        return fromStripe(object.path(field).asLong(0), currencyOf(object));
+    }
+
+    static long fromStripe(long amount, String currency) {
+        return switch (currency) {
             case "ISK", "UGX" -> Math.round(amount / 100.0);
             case "MGA" -> amount * 100;
             default -> amount;

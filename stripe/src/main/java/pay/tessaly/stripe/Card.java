@@ -13,6 +13,9 @@ record Card(String customer, String method, boolean isOffSession) {
         boolean isOffSession = token.endsWith(OFF_SESSION);
         String ids = isOffSession ? token.substring(0, token.length() - OFF_SESSION.length()) : token;
         int colon = ids.indexOf(':');
+        if (colon < 0 && ids.startsWith("cus_")) {
+            return new Card(ids, "", isOffSession);
+        }
         return new Card(ids.substring(0, Math.max(0, colon)), ids.substring(colon + 1), isOffSession);
     }
 }

@@ -71,7 +71,7 @@ record Outflows(Api api) {
 
     /**
      * A refund has succeeded once its money has left the balance, even if the shopper's bank has yet to confirm it. Its row is in the
-     * feed by then, and a failure will have a row of its own. One that waits for funds has no transaction.
+     * feed by then, and a failure will have a row of its own. One that waits for funds hasn't, and may yet expire.
      */
     static Operation refundIn(JsonNode refund) {
         Operation.State state = switch (refund.path("status").asString("")) {
@@ -80,6 +80,7 @@ record Outflows(Api api) {
                 new Operation.Declined(refund.path("failure_reason").asString("failed"));
             default ->
                 Api.idIn(refund.path("balance_transaction")).isEmpty()
+                                || refund.path("pending_reason").asString("").equals("insufficient_funds")
                         ? new Operation.Pending()
                         : new Operation.Succeeded();
         };

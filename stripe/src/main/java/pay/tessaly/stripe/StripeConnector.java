@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -79,19 +80,28 @@ public final class StripeConnector implements Connector {
 
     @Override
     public void balance(Errand errand, String currency, Consumer<Balance> then) {
-        new Api(errand)
-                .get(
-                        "balance",
-                        new Form(),
-                        "balance",
-                        balance -> then.accept(new Balance(
-                                sumOf(balance.path("available"), currency), sumOf(balance.path("pending"), currency))));
+        new Api(errand).get("balance", new Form(), "balance", balance -> {
+            List<JsonNode> available = partsOf(balance.path("available"), currency);
+            List<JsonNode> pending = partsOf(balance.path("pending"), currency);
+            long total = Stream.concat(available.stream(), pending.stream())
+                    .mapToLong(each -> Amounts.in(each, "amount"))
+                    .sum();
+            then.accept(new Balance(ofCards(available), ofCards(pending), total));
+        });
     }
 
-    private static long sumOf(JsonNode amounts, String currency) {
+    private static List<JsonNode> partsOf(JsonNode amounts, String currency) {
         return amounts.valueStream()
                 .filter(each -> Amounts.currencyOf(each).equals(currency))
-                .mapToLong(each -> Amounts.in(each, "amount"))
+                .toList();
+    }
+
+    /** A transfer draws only on the money that came from cards. Stripe needn't divide a balance by its sources. */
+    private static long ofCards(List<JsonNode> parts) {
+        return parts.stream()
+                .mapToLong(each -> each.has("source_types")
+                        ? Amounts.fromStripe(each.at("/source_types/card").asLong(0), Amounts.currencyOf(each))
+                        : Amounts.in(each, "amount"))
                 .sum();
     }
 

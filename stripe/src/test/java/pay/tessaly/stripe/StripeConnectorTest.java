@@ -129,9 +129,10 @@ class StripeConnectorTest {
         assertThat((List<?>) found).hasSize(voids);
     }
 
-    @Test
-    void aCustomerWithoutACardIsNeverSent() {
-        assertThat(stateOf(create("authorization", HOLD, 900, "USD", "cus_1:")))
+    @ParameterizedTest
+    @ValueSource(strings = {"cus_1:", "cus_1", "cus_1:off_session"})
+    void aCustomerWithoutACardIsNeverSent(String token) {
+        assertThat(stateOf(create("authorization", HOLD, 900, "USD", token)))
                 .isEqualTo(new Operation.Declined("payment_method_missing"));
     }
 
@@ -303,6 +304,7 @@ class StripeConnectorTest {
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
         'status': 'pending', 'balance_transaction': null     | Pending[]
         'status': 'pending', 'balance_transaction': 'txn_1'  | Succeeded[]
+        'status': 'pending', 'balance_transaction': 'txn_1', 'pending_reason': 'insufficient_funds' | Pending[]
         'status': 'requires_action'                          | Pending[]
         'status': 'failed', 'failure_reason': 'lost_card'    | Declined[code=lost_card]
         """)
@@ -424,6 +426,16 @@ class StripeConnectorTest {
                 .then(200, "{'object': 'balance', 'livemode': false, 'available': [{'currency': 'cad'}]}");
         assertThat(stripe.<Connector.Account>run(connector::account))
                 .isEqualTo(new Connector.Account("acct_1:test", Set.of("USD", "EUR")));
+    }
+
+    @Test
+    void aTransferCountsOnlyOnTheMoneyFromCards() {
+        stripe.then(
+                200,
+                "{'object': 'balance', 'pending': [{'currency': 'usd', 'amount': 7}],"
+                        + " 'available': [{'currency': 'usd', 'amount': 900, 'source_types': {'card': 100, 'bank_account': 800}}]}");
+        assertThat(stripe.<Connector.Balance>run((errand, then) -> connector.balance(errand, "USD", then)))
+                .isEqualTo(new Connector.Balance(100, 7, 907));
     }
 
     @Test

@@ -49,8 +49,9 @@ public interface Connector {
      *
      * @param available what a payout can draw on now
      * @param pending what will become available by itself
+     * @param total also has the money that no payout can draw on
      */
-    record Balance(long available, long pending) {}
+    record Balance(long available, long pending, long total) {}
 
     /** The operation that an event makes worth reading. */
     record Subject(String operation, String reference) {

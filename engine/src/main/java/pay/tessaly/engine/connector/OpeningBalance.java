@@ -19,7 +19,7 @@ record OpeningBalance(Connector calls, Errand errand, long sinceS) {
         Fanout.inTurn(
                 account.currencies().stream().sorted().iterator(),
                 (currency, next) -> calls.balance(errand, currency, balance -> {
-                    amounts.put(currency, balance.available() + balance.pending());
+                    amounts.put(currency, balance.total());
                     next.run();
                 }),
                 () -> takeOffLater(amounts, "", then));
