@@ -16,7 +16,9 @@ A key that was written on both sides of the cut lost its only entry, and then lo
 | Leave all of a key's entries in the table of recent keys | A busy key would make its neighbours' look-ups quadratic |
 | **Keep the superseded entries in a list beside the table** | Each costs 16 bytes, as it already did in an index that is built from the history |
 
-Runs that 0.6.0 wrote still lack those entries. No cut falls within them: it is at a fresh snapshot, or at a checkpoint after which keys left the outlines.
-That second case rested on the cluster's level, which may rise before a lagging replica has applied its shard's. A replica now outlines nothing until it has.
+Runs that 0.6.0 wrote still lack those entries. In 0.7.0 it was only argued that no cut falls within them, since keys leave a replica's outlines only after its checkpoint has passed them. A peer's outline breaks that argument.
 
-**Tests.** `KeyIndexTest.aPeersIndexThatIsCutBetweenTwoRecordsOfAKeyFindsTheEarlier`, and the story `indexIsLostAmidRefunds` in `cache-stories`, which finds the planted bug `index-keeps-only-newest`.
+Since 0.8 a run's header says from which position it has every entry, and a merge keeps the latest such position. A header that doesn't say counts as having none, and earlier releases skip the field.
+A run is never cut before that position. The replica gets those keys from its segments instead, which during an upgrade from 0.7.0 may need the store.
+
+**Tests.** `KeyIndexTest.aPeersIndexThatIsCutBetweenTwoRecordsOfAKeyFindsTheEarlier` and `aRunOfAnOldReleaseIsCutOnlyAfterItsOwnStretch`, and the story `indexIsLostAmidRefunds` in `cache-stories`, which finds the planted bug `index-keeps-only-newest`.

@@ -121,6 +121,7 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
         boolean isAhead = entry > reach.lastEntry().applyAsLong(shard.id()) || next.number() > last + 1;
         if (isAhead
                 || entry < newest.entry()
+                || entry < outlinedAsOf().orElse(0)
                 || next.run() != newest.log().run()
                 || cluster.hasHoleBefore(next, last)) {
             return false;
@@ -132,7 +133,7 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
 
     private void load(Base.Name name) {
         Base base = cluster.store().get(name.in(cluster.epoch()), Base::read);
-        evictOld(base);
+        evictOld(base, name.entry());
         cluster.readHistory(
                 shard.id(),
                 /* from= */ Math.max(files.evictedUpTo(), fetchedUpTo().orElse(ShardFiles.START)),
@@ -150,11 +151,15 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
     }
 
     /** Every segment is read, but no disk need have room for more than the cluster kept. */
-    private void evictOld(Base base) {
-        if (files.evictedUpTo() > base.tail().from()) {
+    private void evictOld(Base base, long baseEntry) {
+        // Outlines that were made for a later state lack records that this one's commands still need.
+        boolean areTooThin =
+                files.evictedUpTo() > ShardFiles.START && outlinedAsOf().orElse(Long.MAX_VALUE) > baseEntry;
+        if (areTooThin || files.evictedUpTo() > base.tail().from()) {
             saveFetched(ShardFiles.START);
             files.deleteOutlines();
         }
+        Format.RESTORE.write(disk, file("outlined"), new Encoder().number(baseEntry));
         long keptBytes = Tiering.usableBudgetBytes(placement)
                 / BUDGET_PARTS
                 / placement.workingShards().size();
@@ -174,6 +179,12 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
                 }
             });
         }
+    }
+
+    /** No outline here was made for a state after this entry. Releases before 0.8 didn't note it. */
+    private OptionalLong outlinedAsOf() {
+        Decoder in = Format.RESTORE.read(disk, file("outlined"));
+        return in == null ? OptionalLong.empty() : OptionalLong.of(in.number());
     }
 
     private M open(long historyEnd) {
