@@ -6,6 +6,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Setting;
 import pay.tessaly.engine.gateway.BindingCheck;
 import pay.tessaly.engine.gateway.GatewayAccounts;
 import pay.tessaly.engine.gateway.GatewayEntry;
@@ -23,6 +24,8 @@ final class SwapGuard {
 
     /** Null unless the request has read it. */
     private @Nullable StatedProfile stated;
+
+    private boolean isUnproved;
 
     SwapGuard(Exchange exchange, GatewayLinks links) {
         this.exchange = exchange;
@@ -107,13 +110,14 @@ final class SwapGuard {
         };
     }
 
-    private static void goOnIfItFits(BindingCheck.Verdict verdict, Runnable then) {
-        if (!verdict.isKnown()) {
+    private void goOnIfItFits(BindingCheck.Verdict verdict, Runnable then) {
+        if (verdict.fit() == BindingCheck.Fit.UNKNOWN) {
             throw Problem.unavailable("nothing shows yet that this url and key lead to the gateway's account");
         }
-        if (!verdict.fits()) {
+        if (verdict.fit() == BindingCheck.Fit.DIFFERS) {
             throw new Problem(409, "other_account", "this url " + verdict.why());
         }
+        isUnproved = verdict.fit() == BindingCheck.Fit.UNPROVED;
         then.run();
     }
 
@@ -136,7 +140,13 @@ final class SwapGuard {
                             .formatted(stated.account(), own));
         }
         accounts.otherNameOf(stated.account(), gateway.place()).ifPresent(SwapGuard::refuseTwin);
-        return own == null ? GatewayAccounts.binding(gateway.place(), stated) : Map.of();
+        if (own != null) {
+            return Map.of();
+        }
+        long wallMs = exchange.reactor().loop().wallMs();
+        return Setting.together(
+                GatewayAccounts.binding(gateway.place(), stated),
+                isUnproved ? GatewayAccounts.unproved(gateway.place(), wallMs) : Map.of());
     }
 
     private static void refuseTwin(GatewayEntry other) {

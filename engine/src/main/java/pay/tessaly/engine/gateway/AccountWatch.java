@@ -4,6 +4,7 @@ import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.Setting;
 import pay.tessaly.cluster.statemachine.Reactor;
 
 /**
@@ -213,7 +214,7 @@ final class AccountWatch {
         if (twin != null) {
             shut("is the same account as gateway %s; drain, retire and close this name".formatted(twin.name()), false);
         } else if (mayBind.test(entry) && mayStartEmpty) {
-            save(own, placement);
+            save(own, Map.of(), placement);
         } else if (mayBind.test(entry) && !isComparing) {
             isComparing = true;
             GatewayEntry compared = entry;
@@ -227,20 +228,20 @@ final class AccountWatch {
     }
 
     private void conclude(BindingCheck.Verdict verdict, StatedProfile own, Placement placement) {
-        if (verdict.fits()) {
-            fault = "";
-            save(own, placement);
-        } else if (verdict.isKnown()) {
-            shut(verdict.why(), true);
-        } else {
-            failures++;
+        switch (verdict.fit()) {
+            case FITS -> save(own, Map.of(), placement);
+            case UNPROVED ->
+                save(own, GatewayAccounts.unproved(entry.place(), reactor.loop().wallMs()), placement);
+            case DIFFERS -> shut(verdict.why(), true);
+            case UNKNOWN -> failures++;
         }
         changed.run();
     }
 
     /** It takes effect only if no gateway was bound since this placement. */
-    private void save(StatedProfile own, Placement read) {
-        Map<String, String> binding = GatewayAccounts.binding(entry.place(), own);
+    private void save(StatedProfile own, Map<String, String> notes, Placement read) {
+        fault = "";
+        Map<String, String> binding = Setting.together(GatewayAccounts.binding(entry.place(), own), notes);
         GatewayWatch.revise(reactor, read, GatewayAccounts.PREFIX, binding);
     }
 

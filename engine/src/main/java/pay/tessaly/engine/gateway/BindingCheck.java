@@ -6,16 +6,20 @@ import pay.tessaly.cluster.statemachine.Reactor;
 /** Decides whether a gateway that isn't bound yet may be bound to the account that it has just stated. */
 @FunctionalInterface
 public interface BindingCheck {
-    /** @param why empty if it fits. Otherwise it says what differs, after the gateway's address */
-    record Verdict(boolean isKnown, String why) {
-        public static final Verdict FITS = new Verdict(true, "");
-
+    enum Fit {
+        FITS,
+        /** An earlier release may have sent it payments, and nothing on record could tell it from another account. */
+        UNPROVED,
+        DIFFERS,
         /** The gateway or a shard didn't answer. */
-        public static final Verdict UNKNOWN = new Verdict(false, "");
+        UNKNOWN
+    }
 
-        public boolean fits() {
-            return equals(FITS);
-        }
+    /** @param why says what differs, after the gateway's address. Otherwise empty */
+    record Verdict(Fit fit, String why) {
+        public static final Verdict FITS = new Verdict(Fit.FITS, "");
+        public static final Verdict UNPROVED = new Verdict(Fit.UNPROVED, "");
+        public static final Verdict UNKNOWN = new Verdict(Fit.UNKNOWN, "");
     }
 
     /** It answers once, on the reactor. */

@@ -101,6 +101,14 @@ final class CallInDoubt {
 
     private CallSafety inForce() {
         safety.goBy(scheduler.gateway().profile(), scheduler.safeWindowMs());
+        // Where nothing was ever sold, only a payout could move money twice.
+        if (call.kind == OperationRef.Kind.PAYOUT
+                && call.origin == CallSafety.Origin.EARLIER_LEADER
+                && dispatcher
+                        .gateways()
+                        .mayHaveGoneElsewhere(scheduler.place(), call.call().sinceMs())) {
+            safety.doubtAccount();
+        }
         return safety;
     }
 

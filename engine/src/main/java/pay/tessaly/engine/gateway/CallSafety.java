@@ -3,6 +3,7 @@ package pay.tessaly.engine.gateway;
 import static pay.tessaly.engine.gateway.CallState.NEVER;
 
 import java.util.OptionalLong;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.engine.gateway.Briefing.Copies;
@@ -159,6 +160,14 @@ final class CallSafety {
                     : profile().searchMarginMs(kind);
             long longerMs = profile().untilVisibleMs() - before.untilVisibleMs() + marginMs;
             become(givenUp.provableAt(givenUp.provableAtMs() + longerMs));
+        }
+    }
+
+    /** A copy may have gone to another account. This one's key, search and closing say nothing of that. */
+    void doubtAccount() {
+        goBy(profile().with(Set.of()), bounds.replayWindowMs());
+        if (state instanceof Live && mayHaveRun()) {
+            becomeUnprovable();
         }
     }
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.cluster.health.ClusterClock;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Setting;
 
@@ -22,6 +23,7 @@ public final class GatewayAccounts {
     private final List<GatewayEntry> gateways;
 
     private final Map<Integer, StatedProfile> bound = new HashMap<>();
+    private final Map<Integer, Long> unprovedUntilMs = new HashMap<>();
 
     public GatewayAccounts(Map<String, String> settings) {
         gateways = GatewayRoster.in(settings).all();
@@ -31,6 +33,7 @@ public final class GatewayAccounts {
                     .findIn(settings)
                     .flatMap(account -> termsSetting(entry.place(), account).findIn(settings))
                     .ifPresent(stated -> bound.put(entry.place(), stated));
+            unprovedSetting(entry.place()).findIn(settings).ifPresent(atMs -> unprovedUntilMs.put(entry.place(), atMs));
         }
     }
 
@@ -47,6 +50,20 @@ public final class GatewayAccounts {
         return Setting.together(
                 accountSetting(place).to(stated.account()),
                 termsSetting(place, stated.account()).to(stated));
+    }
+
+    /** Goes with a binding at this time of day, if the calls of an earlier release may have gone to another account. */
+    public static Map<String, String> unproved(int place, long wallMs) {
+        return unprovedSetting(place).to(wallMs + 2 * ClusterClock.TOLERANCE_MS);
+    }
+
+    private static Setting<Long> unprovedSetting(int place) {
+        return Setting.number("gateway-" + place + "-unproved-until");
+    }
+
+    /** Whether a call that was opened at this time of day may have been sent to another account than the one that is bound. */
+    boolean mayHaveGoneElsewhere(int place, long sinceMs) {
+        return sinceMs < unprovedUntilMs.getOrDefault(place, Long.MIN_VALUE);
     }
 
     private static Setting<String> accountSetting(int place) {

@@ -51,6 +51,11 @@ public final class Gateways {
         return roster.get();
     }
 
+    /** See {@link GatewayAccounts#mayHaveGoneElsewhere}. */
+    boolean mayHaveGoneElsewhere(int place, long sinceMs) {
+        return accounts != null && accounts.get().mayHaveGoneElsewhere(place, sinceMs);
+    }
+
     public boolean allowsOneCaptureOnly(int place) {
         return accounts != null && accounts.get().allowsOneCaptureOnly(place);
     }

@@ -117,7 +117,7 @@ public final class RecordedIdentity {
         Runnable byHold = () -> BookedHolds.find(
                 reactor,
                 entry.place(),
-                hold -> hold.ifPresentOrElse(this::requireShown, () -> then.accept(Verdict.FITS)),
+                hold -> hold.ifPresentOrElse(this::requireShown, () -> then.accept(Verdict.UNPROVED)),
                 failed);
         new JournalCaptures(reactor, GatewayRoster.of(placement).founded())
                 .find(entry.place(), sale -> sale.ifPresentOrElse(this::requireShown, byHold), failed);
@@ -144,6 +144,6 @@ public final class RecordedIdentity {
     }
 
     private void differs(String why) {
-        then.accept(new Verdict(true, why));
+        then.accept(new Verdict(BindingCheck.Fit.DIFFERS, why));
     }
 }

@@ -164,6 +164,29 @@ class BindingUpgradeTest extends AccountWorld {
         assertThat(time.passUntil(world::isReady, 5000)).isTrue();
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void whereNothingIsOnRecordAnOpenPayoutIsLeftToAnOperator(boolean closesKeys) {
+        world.found();
+        configure("gateway-answered-at/0", "gateway-0");
+        world.client().await("PUT", "/v1/sellers/s/adjustments/a", """
+                {"currency": "USD", "amount": 500, "debit": "platform:adjustments", "credit": "seller:s:payable", "reason": "r"}""");
+        world.gateway().intercept(request -> DoubtWorld.isWrite(request) ? Response.NO_ANSWER : null);
+        world.client().await("PUT", "/v1/sellers/s/payouts/p", "{\"currency\": \"USD\", \"amount\": 500}");
+        time.passMs(1000);
+        world.machines().forEach(Machine::kill);
+        world.gateway().intercept(_ -> null);
+        world.gateway().state("{\"account\": \"other\", \"closes_keys\": " + closesKeys + '}');
+
+        upgradeAll();
+        time.passMs(70_000);
+
+        assertThat(world.gateway().operations()).isEmpty();
+        assertThat(world.client().get("/v1/stuck-transfers").findValuesAsString("cause"))
+                .containsExactly("needs_operator");
+        assertThat(order("c", PLAIN).isSuccess()).isTrue();
+    }
+
     @Test
     void whereNothingHasSettledTheAddressMustBeTheSame() {
         world.found();
