@@ -71,12 +71,13 @@ final class LazyApplier implements Encodable, Images {
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
     private FencedHistory history;
     private StateMachine machine;
-    /** Loads the copy that takes the machine's place. It comes before the next batch, on whichever thread that is. */
+    /** Loads the machine, or the copy that takes its place. It comes before the next batch, on whichever thread that is. */
     private @Nullable Runnable loading;
     /** What stopped the background thread in the middle of a batch. */
     private @Nullable CorruptException damage;
 
     private int waitingBytes;
+    private boolean isLentToLoad;
     private boolean awaitsImage;
     private long ticks;
     private long ledTick = NEVER_LED;
@@ -89,8 +90,28 @@ final class LazyApplier implements Encodable, Images {
         history = new FencedHistory(site.history);
         machine = site.machines.apply(history);
         if (image.size() > 0) {
-            load(machine, image);
+            loading = () -> load(machine, image);
         }
+        if (image.size() > MAX_WAITING_STEPS * stepBytes && mayLag && site.custody.mayLend()) {
+            isLentToLoad = true;
+            site.custody.lend(this::loadOnLoan, () -> isLentToLoad = false);
+        } else {
+            finishLoading();
+        }
+    }
+
+    private boolean loadOnLoan() {
+        try {
+            finishLoading();
+        } catch (CorruptException found) {
+            damage = found;
+        }
+        return false;
+    }
+
+    /** A large image is loaded on the background thread. Whatever needs the machine before that is over waits for it. */
+    boolean isLoading() {
+        return isLentToLoad;
     }
 
     private static void load(StateMachine empty, Pieces image) {
@@ -163,7 +184,7 @@ final class LazyApplier implements Encodable, Images {
         };
     }
 
-    private void finishCopy() {
+    private void finishLoading() {
         Runnable due = loading;
         loading = null;
         if (due != null) {
@@ -190,7 +211,7 @@ final class LazyApplier implements Encodable, Images {
 
         boolean step() {
             try {
-                finishCopy();
+                finishLoading();
                 image = carryOut(steps.get(applied));
                 return ++applied < steps.size();
             } catch (CorruptException found) {
@@ -267,7 +288,7 @@ final class LazyApplier implements Encodable, Images {
         requireSound();
         boolean isSound = false;
         try {
-            finishCopy();
+            finishLoading();
             while (!waiting.isEmpty() && isWanted.getAsBoolean()) {
                 Pieces image = carryOut(waiting.element());
                 removeOldest(image);

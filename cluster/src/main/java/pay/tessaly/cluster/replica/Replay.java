@@ -2,6 +2,7 @@ package pay.tessaly.cluster.replica;
 
 import static java.util.Objects.requireNonNull;
 
+import pay.tessaly.cluster.statemachine.StateMachine;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Supplier;
@@ -46,10 +47,14 @@ final class Replay {
             machine = requireNonNull(fromImage).get();
             fromImage = null;
         }
+        if (machine.isLoading()) {
+            return null;
+        }
+        StateMachine loaded = machine.current();
         long endMs = loop.nowMs() + SLICE_MS;
         for (int left = sliceBytes; left > 0 && loop.nowMs() < endMs && !batches.isEmpty(); ) {
             left -= batches.element().length;
-            Batch.apply(batches.remove(), machine.current(), null);
+            Batch.apply(batches.remove(), loaded, null);
         }
         return batches.isEmpty() ? machine : null;
     }

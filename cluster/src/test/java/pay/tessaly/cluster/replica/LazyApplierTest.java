@@ -148,6 +148,20 @@ class LazyApplierTest {
     }
 
     @Test
+    void aLargeImageIsLoadedOffTheReactor() {
+        Pieces image = Pieces.of(out -> out.list(upTo(500_000), (number, to) -> to.number(number)));
+        var large = new LazyApplier(
+                new LazyApplier.Site(new NoHistory(0), Recorder::new, custody, () -> true), image, true, 16 << 20);
+        assertThat(large.isLoading()).isTrue();
+        assertThat(applied()).isEmpty();
+
+        runBackground();
+
+        assertThat(large.isLoading()).isFalse();
+        assertThat(applied()).isEqualTo(upTo(500_000));
+    }
+
+    @Test
     void anImageIsAsOfItsRequestAndComesBackBeforeAnyLaterBatch() {
         List<List<Integer>> seen = new ArrayList<>();
         commitKilobytes(10);
