@@ -3,6 +3,7 @@ package pay.tessaly.base;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -59,6 +60,17 @@ public final class Pieces implements Encodable {
     /** It makes no copy. */
     public static Pieces restOf(Decoder in) {
         return new Pieces(in.unread(), List.of());
+    }
+
+    /** @param reader gives the bytes from a position, whenever they are needed */
+    public static Pieces readBy(int size, BiFunction<Integer, Integer, byte[]> reader) {
+        return of(out -> {
+            for (int at = 0; at < size; at += STRETCH_BYTES) {
+                int from = at;
+                int length = Math.min(STRETCH_BYTES, size - at);
+                out.share(length, to -> to.raw(reader.apply(from, length), 0, length));
+            }
+        });
     }
 
     public int size() {

@@ -50,6 +50,17 @@ class PiecesTest {
     }
 
     @Test
+    void mayStayInAFileThatIsReadAStretchAtATime() {
+        byte[] file = randomBytes(1_000_000);
+        Pieces pieces = Pieces.readBy(file.length, (from, length) -> {
+            assertThat(length).isLessThan(file.length / 3);
+            return Arrays.copyOfRange(file, from, from + length);
+        });
+
+        assertThat(pieces.toBytes()).isEqualTo(file);
+    }
+
+    @Test
     void giveAnyStretch() {
         Pieces pieces = Pieces.of(mixture());
         byte[] whole = pieces.toBytes();

@@ -1,7 +1,5 @@
 package pay.tessaly.cli.backup;
 
-import static java.util.Objects.requireNonNull;
-
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -19,6 +17,7 @@ import java.util.stream.Stream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.cli.local.AdminClient;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.cluster.config.NodeConfig;
@@ -104,12 +103,12 @@ public final class Backup {
     private Manifest copyShards(Disk disk, Path folder) {
         Manifest manifest = retry(_ -> {
             Manifest cut = Manifest.read(new Decoder(fetch("POST", "/v1/backup")));
-            forEach(cut, part -> disk.replace(IMAGES + '/' + part.shard(), image(part, isSealed(cut))));
+            forEach(cut, part -> fetchImage(part, isSealed(cut), disk));
             return cut;
         });
         forEach(manifest, part -> {
             ShardFiles files = new ShardFiles(disk, part.shard());
-            byte[] image = requireNonNull(disk.read(IMAGES + '/' + part.shard()));
+            Pieces image = fetchedImage(part, disk);
             SealedCopy.Source replica = replicaOf(manifest.placement().shard(part.shard()), isSealed(manifest));
             if (isSealed(manifest)) {
                 new SealedCopy(files, replica, NodeConfig.LOG_SEGMENT_BYTES, name -> earlier.take(name, folder))
@@ -149,21 +148,32 @@ public final class Backup {
         return FileDisk.failingWhenFull(folder);
     }
 
-    private byte[] image(Manifest.Part part, boolean isSealed) {
-        Encoder image = new Encoder(part.taken().imageBytes());
-        byte[] piece;
-        do {
-            piece = fetch(
-                    "GET",
-                    "/v1/backup/" + part.shard() + "/image?cut=" + part.cut() + "&from=" + image.size()
-                            + (isSealed ? BINARY : ""));
-            image.raw(piece, 0, piece.length);
-        } while (piece.length > 0 && image.size() < part.taken().imageBytes());
-        byte[] bytes = image.toBytes();
-        if (!part.taken().describes(bytes)) {
+    private void fetchImage(Manifest.Part part, boolean isSealed, Disk disk) {
+        Disk.File file = disk.open(IMAGES + '/' + part.shard());
+        try {
+            file.truncate(0);
+            int size = 0;
+            byte[] piece;
+            do {
+                piece = fetch(
+                        "GET",
+                        "/v1/backup/" + part.shard() + "/image?cut=" + part.cut() + "&from=" + size
+                                + (isSealed ? BINARY : ""));
+                file.write(size, piece, piece.length);
+                size += piece.length;
+            } while (piece.length > 0 && size < part.taken().imageBytes());
+        } finally {
+            file.close();
+        }
+        if (!part.taken().describes(fetchedImage(part, disk))) {
             throw new Unavailable("shard " + part.shard() + " changed its leader");
         }
-        return bytes;
+    }
+
+    /** It stays on the disk, since a node's heap may be far larger than this command's. */
+    private static Pieces fetchedImage(Manifest.Part part, Disk disk) {
+        String name = IMAGES + '/' + part.shard();
+        return Pieces.readBy(Math.toIntExact(disk.size(name)), (from, length) -> disk.read(name, from, length));
     }
 
     /** Stays with one replica until it fails. */

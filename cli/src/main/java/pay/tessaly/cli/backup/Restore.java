@@ -33,7 +33,7 @@ public final class Restore {
 
     private void requireOwnImage(Manifest.Part part) {
         Snapshot saved = new ShardFiles(backup, part.shard()).snapshot();
-        if (saved.historyEnd() != part.taken().historyEnd() || !part.taken().describes(saved.image())) {
+        if (saved.historyEnd() != part.taken().historyEnd() || !part.taken().describes(saved.pieces())) {
             throw new CommandFailure(
                     "the checkpoint of shard " + part.shard() + " is from another backup than the manifest");
         }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.placement.ClusterLevel;
 import pay.tessaly.cluster.placement.Member;
@@ -90,7 +91,7 @@ public final class Refounding {
             }
             ShardFiles replica = new ShardFiles(folder, shard.id(), shard.assignmentNumber(shard.replicaIdOf(node)));
             if (shard.id() == Shard.DIRECTORY_ID) {
-                replica.write(Directory.imageOf(placement), ShardFiles.START, _ -> new byte[0]);
+                replica.write(Pieces.of(Directory.imageOf(placement)), ShardFiles.START, _ -> new byte[0]);
             } else {
                 new ShardFiles(copies, shard.id()).copyTo(replica);
             }

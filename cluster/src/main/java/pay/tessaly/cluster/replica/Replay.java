@@ -2,12 +2,12 @@ package pay.tessaly.cluster.replica;
 
 import static java.util.Objects.requireNonNull;
 
-import pay.tessaly.cluster.statemachine.StateMachine;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.cluster.store.ShardLog;
 
 /**

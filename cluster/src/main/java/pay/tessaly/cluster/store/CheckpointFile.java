@@ -45,7 +45,6 @@ record CheckpointFile(Checkpoint checkpoint, @Nullable Owner owner, HistoryCheck
     }
 
     record Draft(long walPosition, Encoder before, Encoder after, Lineage lineage) {
-        /** The image goes to the disk a stretch at a time, so it is never in memory twice. */
         void write(Disk disk, int shard, Owner owner, HistoryChecksums.Plain plain, long historyEnd, Pieces image) {
             boolean namesOwner = !plain.equals(HistoryChecksums.Plain.ALL);
             Pieces payload = Pieces.of(out -> {
@@ -57,8 +56,8 @@ record CheckpointFile(Checkpoint checkpoint, @Nullable Owner owner, HistoryCheck
                         out.number(walPosition).number(historyEnd).raw(before).number(image.size()));
                 out.raw(after);
             });
-            Encoder header = Format.CHECKPOINT.header(namesOwner ? FeatureLevel.V0_3 : FeatureLevel.V0_2);
-            disk.replace(Storage.checkpointOf(shard), Pieces.of(out -> payload.writeChecked(out.raw(header))));
+            Format.CHECKPOINT.write(
+                    disk, Storage.checkpointOf(shard), namesOwner ? FeatureLevel.V0_3 : FeatureLevel.V0_2, payload);
         }
     }
 }

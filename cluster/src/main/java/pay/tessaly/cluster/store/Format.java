@@ -6,6 +6,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.host.Disk;
 
 /**
@@ -95,7 +96,12 @@ public enum Format {
 
     /** Replaces a file that has one payload. Builds below the level can no longer open it. */
     public void write(Disk disk, String file, FeatureLevel level, Encoder payload) {
-        disk.replace(file, header(level).checked(payload).toBytes());
+        write(disk, file, level, Pieces.restOf(new Decoder(payload.array(), 0, payload.size())));
+    }
+
+    /** The payload goes to the disk a stretch at a time, so it is never in memory twice. */
+    void write(Disk disk, String file, FeatureLevel level, Pieces payload) {
+        disk.replace(file, Pieces.of(out -> payload.writeChecked(out.raw(header(level)))));
     }
 
     /** The payload that {@link #write} wrote, or null if the file is missing or damaged. */

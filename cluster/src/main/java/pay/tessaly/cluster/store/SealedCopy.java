@@ -8,6 +8,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.host.CorruptException;
 
 /**
@@ -58,7 +59,7 @@ public final class SealedCopy {
      * @param runAll runs one task for each segment, and returns when all have ended. It may run several at once
      * @throws CorruptException if a record's checksum is wrong
      */
-    public void write(byte[] image, long historyEnd, Consumer<Stream<Runnable>> runAll) {
+    public void write(Pieces image, long historyEnd, Consumer<Stream<Runnable>> runAll) {
         runAll.accept(Stream.generate(() -> nextTask(historyEnd))
                 .takeWhile(Optional::isPresent)
                 .map(Optional::orElseThrow));

@@ -3,7 +3,7 @@ package pay.tessaly.cluster.store;
 import java.util.Arrays;
 import java.util.List;
 import pay.tessaly.base.Decoder;
-import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Disk;
@@ -31,7 +31,7 @@ public record ShardFiles(Disk disk, int shard, int assignment) {
     }
 
     /** @throws CorruptException if a record's checksum is wrong */
-    public void write(byte[] image, long historyEnd, Source source) {
+    public void write(Pieces image, long historyEnd, Source source) {
         Disk.File file = disk.open(history());
         try {
             file.write(0, Format.HISTORY.header().array(), (int) START);
@@ -50,13 +50,16 @@ public record ShardFiles(Disk disk, int shard, int assignment) {
 
     /** Beside a history that is there already. */
     public void writeImage(byte[] image, long historyEnd) {
+        writeImage(Pieces.of(image), historyEnd);
+    }
+
+    private void writeImage(Pieces image, long historyEnd) {
         LogState log = new LogState();
         log.term = 1;
         log.filledAssignment = assignment;
         log.applied = new LogPosition(1, 1);
-        Encoder bytes = new Encoder();
-        new Checkpoint(0, historyEnd, log, Pieces.of(image)).write(bytes);
-        Format.CHECKPOINT.write(disk, Storage.checkpointOf(shard), bytes);
+        Pieces checkpoint = Pieces.of(new Checkpoint(0, historyEnd, log, image));
+        Format.CHECKPOINT.write(disk, Storage.checkpointOf(shard), FeatureLevel.V0_2, checkpoint);
     }
 
     /** @throws CorruptException if the checkpoint is missing or damaged */
@@ -86,10 +89,7 @@ public record ShardFiles(Disk disk, int shard, int assignment) {
                 copies.put(own.fileAt(copies.end()), true);
             }
             copySegmentsTo(target.segments());
-            target.write(
-                    checkpoint.image().toBytes(),
-                    checkpoint.historyEnd(),
-                    position -> file.read(position, PIECE_BYTES));
+            target.write(checkpoint.image(), checkpoint.historyEnd(), position -> file.read(position, PIECE_BYTES));
         } finally {
             file.close();
         }

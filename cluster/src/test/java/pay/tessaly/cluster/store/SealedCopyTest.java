@@ -14,6 +14,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.io.FileDisk;
 
 class SealedCopyTest {
@@ -123,7 +124,10 @@ class SealedCopyTest {
 
     private static void backUp(Replica replica, FileDisk disk, int shard, long end, Predicate<String> takeEarlier) {
         new SealedCopy(new ShardFiles(disk, shard), replica, LOG_SEGMENT_BYTES, takeEarlier)
-                .write(new byte[] {1}, end, tasks -> tasks.toList().reversed().forEach(Runnable::run));
+                .write(
+                        Pieces.of(new byte[] {1}),
+                        end,
+                        tasks -> tasks.toList().reversed().forEach(Runnable::run));
     }
 
     private static void assertHas(Replica replica, FileDisk disk, int shard, long end) {

@@ -51,8 +51,8 @@ public final class BackupBarrier {
             return new Taken(historyEnd, image.size(), image.checksum());
         }
 
-        public boolean describes(byte[] image) {
-            return equals(of(historyEnd, Pieces.of(image)));
+        public boolean describes(Pieces image) {
+            return equals(of(historyEnd, image));
         }
     }
 

@@ -106,11 +106,13 @@ public final class Sagas<S extends Saga> implements Encodable {
 
     /** The open sagas that aren't parked. It unpacks them all, so it is slow on a busy shard. */
     public List<S> open() {
-        return Stream.concat(unpackAll(), active()).toList();
+        return Stream.concat(unpack(_ -> true), active()).toList();
     }
 
-    private Stream<S> unpackAll() {
-        return packed.entries().map(each -> reader.apply(each.key(), each.value()));
+    private Stream<S> unpack(Predicate<String> hasKey) {
+        return packed.entries()
+                .filter(each -> hasKey.test(each.key()))
+                .map(each -> reader.apply(each.key(), each.value()));
     }
 
     public boolean isOpen(String key) {
@@ -185,8 +187,7 @@ public final class Sagas<S extends Saga> implements Encodable {
 
     /** Writes the sagas in memory that have these keys, and forgets them. */
     public void handOver(Predicate<String> isGiven, Encoder out) {
-        List<S> given = open().stream()
-                .filter(saga -> isGiven.test(saga.key()))
+        List<S> given = Stream.concat(unpack(isGiven), active().filter(saga -> isGiven.test(saga.key())))
                 .sorted(Comparator.comparing(Saga::key))
                 .toList();
         given.forEach(this::evict);
@@ -264,8 +265,9 @@ public final class Sagas<S extends Saga> implements Encodable {
     public void load(Decoder in) {
         in.list(from -> reader.apply(from.text(), from)).forEach(saga -> active.put(saga.key(), saga));
         packed.load(in);
-        mostBytes =
-                Stream.concat(unpackAll(), active()).mapToLong(Saga::mostBytes).sum();
+        mostBytes = Stream.concat(unpack(_ -> true), active())
+                .mapToLong(Saga::mostBytes)
+                .sum();
         if (parks) {
             parked.load(in);
         }

@@ -13,6 +13,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.HashRange;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.statemachine.StateMachine;
@@ -93,7 +94,7 @@ class FailingStateMachineTest {
     @Test
     void anExceptionInLoadHaltsItsReplica() {
         Machine hurt = world.machine("n0");
-        new ShardFiles(hurt.disk(), FAILING_SHARD).write(new byte[] {1}, ShardFiles.START, _ -> new byte[0]);
+        new ShardFiles(hurt.disk(), FAILING_SHARD).write(Pieces.of(new byte[] {1}), ShardFiles.START, _ -> new byte[0]);
         hurt.kill();
         hurt.start();
         time.passMs(5000);

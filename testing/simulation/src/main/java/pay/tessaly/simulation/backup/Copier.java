@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.function.Consumer;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.cluster.store.SealedCopy;
 import pay.tessaly.cluster.store.ShardFiles;
@@ -85,7 +86,7 @@ final class Copier implements Copies {
         }
         Manifest.Part part = copy.manifest.parts().get(copy.images.size());
         fetch("GET", "/v1/backup/" + part.shard() + "/image?cut=" + part.cut(), image -> {
-            if (part.taken().describes(image)) {
+            if (part.taken().describes(Pieces.of(image))) {
                 copy.images.put(part.shard(), image);
                 fetchImages(copy);
             } else {
@@ -128,7 +129,7 @@ final class Copier implements Copies {
                     part.shard(),
                     target -> world.client().get(target + slot).path("data").binaryValue());
             ShardFiles files = new ShardFiles(disk, part.shard());
-            byte[] image = requireNonNull(copy.images.get(part.shard()));
+            Pieces image = Pieces.of(requireNonNull(copy.images.get(part.shard())));
             if (isSealed(copy)) {
                 new SealedCopy(files, source, world.shape().logSegmentBytes(), name -> share(name, other, disk))
                         .write(image, part.taken().historyEnd(), tasks -> tasks.forEach(Runnable::run));
