@@ -139,16 +139,17 @@ class LateRowsTest {
 
     /** Only the second stays long enough to be believed, since a proxy's own errors never are. */
     @ParameterizedTest
-    @CsvSource({"502, 300000", "200, 31536000000"})
-    void aWrongDateBlindsNoReaderForGood(int status, long aheadMs) {
+    @CsvSource({"502, 300000, 20", "200, 31536000000, 0"})
+    void aWrongDateBlindsNoReaderForGood(int status, long aheadMs, int disputeAfterS) {
         loseEvents();
         var page = new Response(status, Headers.NONE, "<h1>Bad Gateway</h1>".getBytes(UTF_8));
         world.gateway().intercept(request -> status != 200 && isList(request) ? page : null);
         world.gateway().setDateErrorMs(aheadMs);
         refreshFor(15);
-        world.gateway().control("POST", "/sim/chargebacks", "{\"count\": 1}");
         world.gateway().intercept(_ -> null);
         world.gateway().setDateErrorMs(0);
+        refreshFor(disputeAfterS);
+        world.gateway().control("POST", "/sim/chargebacks", "{\"count\": 1}");
         refreshFor(30);
         assertThat(chargedBack()).isEqualTo(900);
     }
