@@ -434,7 +434,7 @@ public final class Order implements Encodable {
         return has(HAS_THREE_D_SECURE) ? ThreeDSecure.read(afterDeferrals()) : null;
     }
 
-    /** Each is decoded when it is asked for, and not kept: its objects take three times the memory of its bytes. */
+    /** Each is decoded when it is asked for, and not kept: its objects take twice the memory of its bytes. */
     public List<Leg> legs() {
         return new AbstractList<>() {
             @Override
