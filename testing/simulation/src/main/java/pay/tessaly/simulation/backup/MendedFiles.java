@@ -164,7 +164,8 @@ public final class MendedFiles implements Scenario {
                         .allMatch(shard -> world.machines().stream().anyMatch(each -> each.leads(shard))),
                 "leaders without the node that lacks its index");
         orders.sellNew(20);
-        Violation.unless(filesOf(victim, "index").isEmpty(), "%s had an index too soon for this story", victim);
+        // The ledger may have evicted nothing yet, and then finds its keys on its own disk.
+        Violation.unless(victim.inspect(SHARDS.getFirst()) == null, "%s had an index too soon for this story", victim);
         letCopy.run();
         mendStore.run();
         awaitCurrent(victim);
