@@ -54,7 +54,7 @@ public final class Finance implements Encodable {
         balances = journal.balances();
         gatewayFunds = journal.gatewayFunds();
         holds = new Holds(history, notices, level);
-        risk = new SellerRisk(history, journal);
+        risk = new SellerRisk(history, level, journal);
         debts = new Debts(history, journal);
         sweeps = new Sweeps(history, level, journal, payer, holds, risk);
         runs = new Runs(history, notices);

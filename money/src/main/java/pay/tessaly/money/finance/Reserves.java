@@ -13,28 +13,31 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Journal;
+import pay.tessaly.money.journal.LegId;
 import pay.tessaly.money.journal.SellerAccounts;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.journal.Trail;
 import pay.tessaly.money.pending.Funds;
+import pay.tessaly.money.pending.PendingFunds;
 import pay.tessaly.money.saga.Reply;
-import pay.tessaly.money.saga.Saga;
-import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
 
 /**
  * The rolling reserves of one shard's sellers. A share of what a sale makes payable moves to the seller's own reserve account in
  * the same command, so no payout sees it in between, and no row is shared.
  *
- * <p>Nothing is stored about a single sale. Money leaves a reserve in the order that it came, so what is due is all that the account
+ * <p>Nothing is stored about a single sale, until it has a {@link LegStory}. Money leaves a reserve in the order that it came, so what is due is all that the account
  * had been credited one period ago, less all that has left it since. Each look at a reserve notes its credits in a trail, since the
  * entries of that time may have left the disk.
  */
@@ -70,7 +73,9 @@ public final class Reserves implements Encodable {
     }
 
     private final ShardHistory history;
+    private final Supplier<FeatureLevel> level;
     private final Journal journal;
+    private final LegStories stories;
     private final Map<String, Plan> plans = new LinkedHashMap<>();
     private final NavigableSet<Plan> byTime =
             new TreeSet<>(Comparator.comparingLong(Plan::dueMs).thenComparing(Plan::seller));
@@ -81,7 +86,9 @@ public final class Reserves implements Encodable {
     /** Only within one command. */
     private final List<Funds> released = new ArrayList<>();
 
-    Reserves(ShardHistory history, Journal journal) {
+    Reserves(ShardHistory history, Supplier<FeatureLevel> level, Journal journal) {
+        this.level = level;
+        stories = new LegStories(history);
         this.history = history;
         this.journal = journal;
     }
@@ -115,46 +122,81 @@ public final class Reserves implements Encodable {
                 && !entry.kind().isAboutBreak();
     }
 
-    /**
-     * Goes by what the entry does to the payable balance, and so leaves out whatever pending funds take or cover.
-     *
-     * @param posting posts the entry
-     */
-    public void post(Entry entry, long nowMs, Runnable posting) {
+    /** @param posting posts the entry */
+    public void post(Entry entry, PendingFunds pending, long nowMs, Runnable posting) {
         String seller = entry.seller();
         String currency = entry.currency();
+        boolean isSale = entry.kind() == EntryKind.SALE;
+        LegStory story =
+                keepsStories() && !isSale && entry.changeOf(Account.PAYABLE) != 0 ? storyBefore(entry, pending) : null;
         BigInteger before = balance(seller, currency, Account.PAYABLE);
         posting.run();
         long change =
                 balance(seller, currency, Account.PAYABLE).subtract(before).longValueExact();
-        if (entry.kind() == EntryKind.SALE) {
+        if (keepsStories() && entry.deferral() != null && change != 0 && pending.pendingAfter(entry) != null) {
+            // What the sale made payable only covers the debits that came ahead of it.
+            story = storyBefore(entry, pending);
+        }
+        if (story != null) {
+            continueStory(story, entry, pending.pendingAfter(entry), change, nowMs);
+        } else if (isSale) {
             holdShare(seller, currency, entry.checkout(), change, nowMs);
-        } else if (change < 0) {
+        } else if (change != 0) {
+            followBySum(entry, change, nowMs);
+        }
+    }
+
+    private boolean keepsStories() {
+        return level.get().atLeast(FeatureLevel.V0_8);
+    }
+
+    private LegStory storyBefore(Entry entry, PendingFunds pending) {
+        return stories.findOrRebuild(legOf(entry), bpsOf(entry.seller()), () -> pending.before(entry));
+    }
+
+    /**
+     * Moves the difference that the entry makes to its leg's story.
+     *
+     * @param funds null unless the leg's are pending
+     * @param change of the payable balance, which leaves out whatever those took or covered
+     */
+    private void continueStory(LegStory before, Entry entry, @Nullable Funds funds, long change, long nowMs) {
+        String seller = entry.seller();
+        String currency = entry.currency();
+        var forgone = new ForgoneShares(history, seller, currency);
+        long reserve = atMost(Split.MAX_AMOUNT, balance(seller, currency, Account.RESERVE));
+        long earned = entry.kind() == EntryKind.SALE ? 0 : entry.changeOf(Account.PAYABLE);
+        LegStory after = earned < 0
+                ? before.debited(entry.transfer(), -earned, reserve, forgone.total())
+                : before.credited(entry.transfer(), earned);
+        after = funds == null ? after : after.pending(funds.earned());
+        stories.save(legOf(entry), after);
+        long more = after.effect() - before.effect();
+        if (change < 0) {
+            move(EntryKind.RESERVE_DRAWN, seller, currency, entry.checkout(), Math.min(-more, reserve), nowMs);
+        } else {
+            more += forgone.take(before.forgoneBefore(entry.transfer(), earned), change - more);
+            hold(EntryKind.RESERVE_RESTORED, seller, currency, entry.checkout(), more, nowMs);
+        }
+    }
+
+    /** The rule of V0_7, by which its logs are replayed. */
+    private void followBySum(Entry entry, long change, long nowMs) {
+        String seller = entry.seller();
+        String currency = entry.currency();
+        if (change < 0) {
             long drawn = atMost(-change, balance(seller, currency, Account.RESERVE));
             move(EntryKind.RESERVE_DRAWN, seller, currency, entry.checkout(), drawn, nowMs);
-            countDrawn(entry, drawn);
-        } else if (change > 0) {
-            // A refund that fails, or a dispute that is won, would otherwise turn the reserve into payable money.
-            long back = Math.min(change, drawnFor(entry));
+            stories.countDrawn(legOf(entry), drawn);
+        } else {
+            long back = Math.min(change, stories.drawnFor(legOf(entry)));
             hold(EntryKind.RESERVE_RESTORED, seller, currency, entry.checkout(), back, nowMs);
-            countDrawn(entry, -back);
+            stories.countDrawn(legOf(entry), -back);
         }
     }
 
-    private long drawnFor(Entry entry) {
-        ShardHistory.Item item = history.find(keyOfDrawn(entry));
-        return item == null ? 0 : item.value().number();
-    }
-
-    private void countDrawn(Entry entry, long more) {
-        if (more != 0) {
-            long total = drawnFor(entry) + more;
-            history.append(Stored.RESERVE_DRAWN, keyOfDrawn(entry), out -> out.number(total));
-        }
-    }
-
-    private static String keyOfDrawn(Entry entry) {
-        return "^drawn:" + Saga.key(entry.checkout(), entry.seller());
+    private static LegId legOf(Entry entry) {
+        return new LegId(entry.checkout(), entry.seller());
     }
 
     /** A leg's pending funds are being released. {@link #holdReleased} must follow once their entries are posted. */
@@ -165,19 +207,31 @@ public final class Reserves implements Encodable {
     }
 
     public void holdReleased(long nowMs) {
-        released.forEach(funds -> holdShare(funds.seller(), funds.currency(), funds.checkout(), funds.amount(), nowMs));
+        for (Funds funds : released) {
+            holdShare(funds.seller(), funds.currency(), funds.checkout(), funds.amount(), nowMs);
+            LegStory story = keepsStories() ? stories.find(funds.leg()) : null;
+            if (story != null) {
+                stories.save(funds.leg(), story.released(bpsOf(funds.seller())));
+            }
+        }
         released.clear();
     }
 
+    private int bpsOf(String seller) {
+        return requireNonNull(plans.get(seller)).bps;
+    }
+
     private void holdShare(String seller, String currency, String checkout, long proceeds, long nowMs) {
-        long share = proceeds * requireNonNull(plans.get(seller)).bps / SellerTerms.WHOLE_BPS;
-        hold(EntryKind.RESERVE_HELD, seller, currency, checkout, share, nowMs);
+        hold(EntryKind.RESERVE_HELD, seller, currency, checkout, SellerTerms.share(proceeds, bpsOf(seller)), nowMs);
     }
 
     /** A debt is repaid first, so a reserve never makes one. */
     private void hold(EntryKind kind, String seller, String currency, String checkout, long wanted, long nowMs) {
         long amount = atMost(wanted, balance(seller, currency, Account.PAYABLE));
         move(kind, seller, currency, checkout, amount, nowMs);
+        if (amount < wanted && keepsStories()) {
+            new ForgoneShares(history, seller, currency).add(wanted - amount);
+        }
         Plan plan = requireNonNull(plans.get(seller));
         if (amount > 0) {
             lastHeldMs.put(seller, journal.closedBeforeMs());

@@ -1,9 +1,11 @@
 package pay.tessaly.money.finance;
 
 import java.math.BigInteger;
+import java.util.function.Supplier;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Journal;
@@ -23,10 +25,10 @@ public final class SellerRisk implements Encodable {
     /** It only saves look-ups. */
     private boolean hasAny;
 
-    SellerRisk(ShardHistory history, Journal journal) {
+    SellerRisk(ShardHistory history, Supplier<FeatureLevel> level, Journal journal) {
         this.history = history;
         this.journal = journal;
-        reserves = new Reserves(history, journal);
+        reserves = new Reserves(history, level, journal);
     }
 
     public Reserves reserves() {

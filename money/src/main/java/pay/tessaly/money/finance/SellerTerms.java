@@ -25,6 +25,11 @@ public record SellerTerms(
         return keep.getOrDefault(currency, 0L);
     }
 
+    /** A reserve's share of proceeds. */
+    static long share(long proceeds, int bps) {
+        return Math.max(0, proceeds) * bps / WHOLE_BPS;
+    }
+
     @Override
     public void write(Encoder out) {
         out.number(reserveBps)

@@ -103,7 +103,7 @@ public enum EntryKind {
     RESERVE_RELEASED(41, Cause.RESERVE, new Move(Account.RESERVE, PAYABLE, Part.WHOLE)),
     /** Follows a refund or a chargeback, and covers it. */
     RESERVE_DRAWN(42, Cause.RESERVE, new Move(Account.RESERVE, PAYABLE, Part.WHOLE)),
-    /** Follows the undoing of one that had drawn on the reserve. */
+    /** Follows the undoing of one, with what the reserve would have had without it. */
     RESERVE_RESTORED(43, Cause.RESERVE, new Move(PAYABLE, Account.RESERVE, Part.WHOLE)),
     DEBT_REPAID(44, Cause.DEBT, new Move(Account.BANK, PAYABLE, Part.WHOLE)),
     DEBT_WRITTEN_OFF(45, Cause.DEBT, new Move(Account.BAD_DEBT, PAYABLE, Part.WHOLE)),

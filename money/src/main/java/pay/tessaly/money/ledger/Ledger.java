@@ -159,7 +159,7 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
             number++;
             if (number == mark + 1) {
                 if (reserves().concern(entry)) {
-                    reserves().post(entry, nowMs, () -> post(entry, nowMs));
+                    reserves().post(entry, pending, nowMs, () -> post(entry, nowMs));
                 } else {
                     post(entry, nowMs);
                 }

@@ -2,6 +2,8 @@ package pay.tessaly.money.pending;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -153,18 +155,48 @@ public final class PendingFunds implements Encodable {
 
     /** A chargeback that came while its checkout was still capturing is posted ahead of the sale. */
     private long earnedBefore(Entry sale) {
-        long[] earned = {0};
-        journal.besideSales(sale.checkout()).forEach(link -> {
-            ShardHistory.Item record = history.readIfAtHand(link.number());
+        return changesOf(sale).values().stream()
+                .mapToLong(PendingFunds::earnedBy)
+                .sum();
+    }
+
+    /** The leg's entries so far that changed what it earns, by their positions. */
+    private NavigableMap<Long, Entry> changesOf(Entry ofLeg) {
+        NavigableMap<Long, Entry> changes = new TreeMap<>();
+        journal.besideSales(ofLeg.checkout()).forEach(link -> {
+            long position = link.number();
+            ShardHistory.Item record = history.readIfAtHand(position);
             Entry earlier = record == null ? null : EntryRecord.read(record).entry();
             if (earlier != null
                     && concernsLaterSale(earlier)
-                    && earlier.seller().equals(sale.seller())
-                    && earlier.currency().equals(sale.currency())) {
-                earned[0] += earnedBy(earlier);
+                    && earlier.seller().equals(ofLeg.seller())
+                    && earlier.currency().equals(ofLeg.currency())) {
+                changes.put(position, earlier);
             }
         });
-        return earned[0];
+        return changes;
+    }
+
+    /** What this entry finds of its leg. Unless it is the sale, it must not be posted yet. */
+    public LegChanges before(Entry entry) {
+        ShardHistory.Item found = entry.kind() == EntryKind.SALE ? null : findFor(entry);
+        Funds funds = found == null ? null : Funds.in(found);
+        NavigableMap<Long, Entry> changes = changesOf(entry);
+        long end = found == null || funds == null ? 0 : funds.isPending() ? Long.MAX_VALUE : found.position();
+        return new LegChanges(
+                funds,
+                List.copyOf(changes.headMap(end).values()),
+                List.copyOf(changes.tailMap(end).values()));
+    }
+
+    /** The funds of this entry's leg, or null unless they are pending. */
+    public @Nullable Funds pendingAfter(Entry entry) {
+        ShardHistory.Item found = findFor(entry);
+        return found != null && Funds.in(found).isPending() ? Funds.in(found) : null;
+    }
+
+    private ShardHistory.@Nullable Item findFor(Entry entry) {
+        return records.findUnlessPast(new LegId(entry.checkout(), entry.seller()), entry.placedAtMs());
     }
 
     /** Whether {@link #earnedBefore} counts this entry. Only those stay on the disk for it. */

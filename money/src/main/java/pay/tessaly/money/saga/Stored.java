@@ -67,6 +67,8 @@ public final class Stored {
     public static final int RESERVE_DRAWN = 119;
     public static final int SPENT_PERMIT = 120;
     public static final int SHARES_VERSION = 121;
+    public static final int LEG_STORY = 125;
+    public static final int FORGONE_SHARES = 126;
 
     private Stored() {}
 

@@ -174,7 +174,7 @@ public final class ReservedSellers implements Scenario {
     private void play(JsonNode lines) {
         Deque<Lot> lots = new ArrayDeque<>();
         Map<String, JsonNode> settled = new TreeMap<>();
-        Map<String, Long> drawn = new TreeMap<>();
+        var model = new ReserveModel();
         long dueMove = 0;
         for (JsonNode line : lines) {
             String kind = line.path("kind").asString();
@@ -191,15 +191,13 @@ public final class ReservedSellers implements Scenario {
             dueMove = 0;
             String checkout = line.path("checkout").asString("");
             if (kind.equals("sale")) {
-                dueMove = -Math.clamp(change * BPS / 10_000, 0, Math.max(0, payable));
+                dueMove = -model.hold(change * BPS / 10_000, payable);
                 time.count("sales at " + line.path("gateway").asString(""), 1);
             } else if (!checkout.isEmpty() && !kind.startsWith("reserve_") && !kind.startsWith("break_")) {
-                long back = Math.min(drawn.getOrDefault(checkout, 0L), Math.max(0, payable));
-                dueMove = Math.clamp(-change, -back, reserve);
-                drawn.merge(
-                        checkout,
-                        change > 0 ? -Math.min(change, drawn.getOrDefault(checkout, 0L)) : dueMove,
-                        Long::sum);
+                String refund = line.path("refund").asString("");
+                dueMove = change < 0
+                        ? -model.debit(checkout, refund, -change, reserve)
+                        : -model.credit(checkout, refund, change, payable);
             }
             switch (kind) {
                 case "reserve_held", "reserve_restored" -> lots.add(new Lot(atMs, -change));
