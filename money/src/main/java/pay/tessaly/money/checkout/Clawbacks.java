@@ -172,6 +172,12 @@ public final class Clawbacks {
             reviews.add(prepareReview(checkout, leg, balance, balance.chargedBack - disputedBefore, context));
         }
         reviews.forEach(Runnable::run);
+        if (fact.kind == Kind.CHARGEBACK
+                && fact.seller.isEmpty()
+                && shared(checkout).wasOvertaken()) {
+            SharedCapture capture = shared(checkout);
+            reviewMoved(checkout, capture, capture.divideAgain(context), context);
+        }
         if (returned != null) {
             String currency = checkout.order().currency();
             context.post(

@@ -4,9 +4,11 @@ import static pay.tessaly.money.checkout.CheckoutSteps.NO_LEG;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.journal.ProRata;
 
 /**
@@ -119,7 +122,13 @@ final class SharedCapture {
         return fill(
                 amount,
                 leg -> dispute < 0 ? 0 : share(leg, dispute).unwon,
-                leg -> balanceOf(leg).disputed());
+                leg -> balanceOf(leg).disputed(),
+                // The rest is ahead of its chargeback.
+                leg -> placesEarlyWins() ? unrefunded(leg) : 0);
+    }
+
+    private boolean placesEarlyWins() {
+        return clawbacks.shard.level().atLeast(FeatureLevel.V0_8);
     }
 
     long[] divideAndSave(Clawbacks.Fact fact) {
@@ -216,6 +225,27 @@ final class SharedCapture {
         if (disputes >= disputeCount() || story().size() == MAX_LISTED) {
             return byLeg(_ -> 0);
         }
+        return divideAgain(dispute -> byLeg(leg -> leg == refunded && dispute >= disputes ? card : 0), context);
+    }
+
+    /** Whether a win was booked ahead of the latest dispute, and belongs after it. */
+    boolean wasOvertaken() {
+        return story().size() < MAX_LISTED && eventsInOrder().getLast() != story().size() - 1;
+    }
+
+    private List<Integer> eventsInOrder() {
+        return placesEarlyWins()
+                ? EarlyWins.sorted(story())
+                : IntStream.range(0, story().size()).boxed().toList();
+    }
+
+    /** Returns how much more each leg has been charged back. */
+    long[] divideAgain(Context context) {
+        return divideAgain(_ -> byLeg(_ -> 0), context);
+    }
+
+    /** @param refunded by a dispute's number, how much more had been refunded before it than was known */
+    private long[] divideAgain(IntFunction<long[]> refunded, Context context) {
         long[] chargedBefore = byLeg(leg -> balanceOf(leg).chargedBack);
         long[] sharedBefore = byLeg(this::sumOfShares);
         List<Runnable> events = new ArrayList<>();
@@ -224,18 +254,25 @@ final class SharedCapture {
             if (amount < 0) {
                 events.add(() -> winAgain(-amount));
             } else {
-                events.add(disputeAgain(dispute, amount, refunded, dispute < disputes ? 0 : card));
+                events.add(disputeAgain(dispute, amount, refunded.apply(dispute)));
                 dispute++;
             }
         }
+        List<Integer> order = eventsInOrder();
+        List<Long> story = story();
+        List<String> booked = disputes();
         for (int leg : legs) {
             balanceOf(leg).chargedBack = 0;
             balanceOf(leg).disputeShares = List.of();
             balanceOf(leg).disputeStory = List.of();
         }
-        events.forEach(Runnable::run);
+        order.forEach(event -> events.get(event).run());
+        balanceOf(legs[0]).disputeStory = story;
         long[] more = byLeg(leg -> balanceOf(leg).chargedBack - chargedBefore[leg]);
         for (int leg : legs) {
+            balanceOf(leg).disputeShares = balanceOf(leg).disputeShares.stream()
+                    .sorted(Comparator.comparingInt(share -> booked.indexOf(share.dispute)))
+                    .toList();
             long moreWon = sumOfShares(leg) - sharedBefore[leg] - more[leg];
             balanceOf(leg).remember(past -> past.afterWin(moreWon), context);
             listOpenDisputes(leg, disputeCount() - 1);
@@ -243,9 +280,9 @@ final class SharedCapture {
         return more;
     }
 
-    private Runnable disputeAgain(int dispute, long amount, int refunded, long card) {
+    private Runnable disputeAgain(int dispute, long amount, long[] refunded) {
         Share any = share(legs[0], dispute);
-        long[] unrefunded = byLeg(leg -> share(leg, dispute).unrefunded - (leg == refunded ? card : 0));
+        long[] unrefunded = byLeg(leg -> share(leg, dispute).unrefunded - refunded[leg]);
         long[] before = byLeg(leg -> share(leg, dispute).amount);
         boolean isFixed = any.isMoved || Arrays.stream(legs).anyMatch(leg -> isAllocated(leg, any.dispute));
         return () -> {
@@ -282,10 +319,11 @@ final class SharedCapture {
     }
 
     private int numberOf(String chargeback) {
-        return balanceOf(legs[0]).disputeShares.stream()
-                .map(Share::dispute)
-                .toList()
-                .indexOf(chargeback);
+        return disputes().indexOf(chargeback);
+    }
+
+    private List<String> disputes() {
+        return balanceOf(legs[0]).disputeShares.stream().map(Share::dispute).toList();
     }
 
     /** Whether the amounts add up to the dispute, and no leg gets more than before unless it has that left to dispute. */

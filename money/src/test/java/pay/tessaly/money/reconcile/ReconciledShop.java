@@ -15,18 +15,22 @@ import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Correction;
 import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.finance.FinanceCommand;
+import pay.tessaly.money.finance.SellerTerms;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.EntryRecord;
 import pay.tessaly.money.journal.PlacedEntry;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.journal.Totals;
 import pay.tessaly.money.ledger.Desk;
+import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.legacy.ConversionCheck;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
+import pay.tessaly.money.saga.Requester;
 
 /** One checkout with the legs a and b, on a shard that is reconciled. It goes on from its image after every command. */
 final class ReconciledShop {
@@ -127,6 +131,16 @@ final class ReconciledShop {
                 kind == OperationRef.Kind.CAPTURE ? Movement.Type.CAPTURE_FAILURE : Movement.Type.REFUND_FAILURE;
         reconcile(new ReconcileCommand.TakeBack(
                 new Movement(id, type, "USD", amount, id), new OperationRef(kind, "c", part, 1)));
+    }
+
+    void holdAFifthOf(String seller) {
+        ledger.ledger().upgrade(level);
+        var terms = new SellerTerms(2000, 86_400_000, new TreeMap<>(), "", false);
+        ledger.apply(new FinanceCommand.SetSettings(seller, terms, 0, Requester.UNKNOWN));
+    }
+
+    void release(String seller) {
+        ledger.apply(new LedgerCommand.Release("c", seller, checkout().createdAtMs()));
     }
 
     void emptyOutbox() {
