@@ -147,10 +147,13 @@ final class Agreement {
         return isCondemned() && !UNCOPIED.contains(request.fork().count());
     }
 
+    boolean differsFrom(int peer) {
+        return standings.get(peer).differs() || (!hasStarted && marks.containsKey(peer));
+    }
+
     /** A copy adds to this replica's history, so that must be the start of the peer's. */
     boolean mayCopyFrom(int peer) {
-        return !standings.get(peer).differs()
-                && (hasCompared || standings.get(peer).kind() != Kind.UNCHECKED);
+        return !differsFrom(peer) && (hasCompared || standings.get(peer).kind() != Kind.UNCHECKED);
     }
 
     void onTally(int peer, Tally tally) {
@@ -230,7 +233,7 @@ final class Agreement {
                         then.accept(isEarly ? new Finding(Outcome.OWN_LAGS, finding.position(), "") : finding);
                     }
                 })
-                .start(suspected);
+                .start(suspected, standing.kind() == Kind.UNCHECKED || standing.kind() == Kind.UNHEARD);
     }
 
     private void onFinding(int peer, Finding finding) {

@@ -23,6 +23,9 @@ final class Comparison {
     /** How much of each history the arbiter is shown. That is several times what one batch writes. */
     private static final int EVIDENCE_BYTES = 2 << 20;
 
+    /** The log index of a peer that isn't loaded. */
+    private static final long UNTOLD = -1;
+
     enum Outcome {
         /** The peer has applied as much of the log, and has the same history. */
         SAME,
@@ -58,10 +61,45 @@ final class Comparison {
         this.done = done;
     }
 
-    /** @param suspected see {@link ForkSearch#start} */
-    void start(long suspected) {
-        ifOfOneLog(() -> peer.appliedIndex(ifAnswered(index ->
-                new ForkSearch(store, peer, own.end(), result -> onSearched(index, result)).start(suspected))));
+    /**
+     * @param suspected see {@link ForkSearch#start}
+     * @param isFirst whether the two have never been compared. A peer that isn't loaded is then asked too, since damage may keep the only right one so
+     */
+    void start(long suspected, boolean isFirst) {
+        peer.isThere(isThere -> {
+            if (!isThere) {
+                done.accept(Finding.NONE);
+                return;
+            }
+            peer.appliedIndex(index -> {
+                if (index != null) {
+                    ifOfOneLog(() -> search(suspected, result -> onSearched(index, result)));
+                } else if (isFirst) {
+                    search(suspected, this::onSearchedUnloaded);
+                } else {
+                    done.accept(Finding.NONE);
+                }
+            });
+        });
+    }
+
+    private void search(long suspected, Consumer<ForkSearch.Result> then) {
+        new ForkSearch(store, peer, own.end(), then).start(suspected);
+    }
+
+    /** Such a peer gives only its records, and says nothing of its log. So nothing counts here but a proof. */
+    private void onSearchedUnloaded(ForkSearch.Result result) {
+        long fork = result.position();
+        if (result.end() != ForkSearch.End.OTHER_RECORDS) {
+            done.accept(Finding.NONE);
+            return;
+        }
+        peer.history(
+                fork,
+                ifAnswered(piece -> judge(
+                        fork,
+                        new Extent(UNTOLD, fork + piece.length),
+                        finding -> done.accept(finding.outcome() == Outcome.DIFFERENT ? Finding.NONE : finding))));
     }
 
     private void ifOfOneLog(Runnable then) {
@@ -105,20 +143,24 @@ final class Comparison {
     }
 
     private void judge(long fork, Extent theirs) {
+        judge(fork, theirs, finding -> ifOfOneLog(() -> done.accept(finding)));
+    }
+
+    private void judge(long fork, Extent theirs, Consumer<Finding> then) {
         if (theirs.end() < fork) {
             // It has been emptied meanwhile.
             done.accept(Finding.NONE);
             return;
         }
         read(
-                (from, then) -> store.readHistory(from, Export.PIECE_BYTES, then),
+                (from, onPiece) -> store.readHistory(from, Export.PIECE_BYTES, onPiece),
                 fork,
                 own,
                 ownRecords -> read(
                         peer::history,
                         fork,
                         theirs,
-                        theirRecords -> ifOfOneLog(() -> done.accept(decide(fork, ownRecords, theirs, theirRecords)))));
+                        theirRecords -> then.accept(decide(fork, ownRecords, theirs, theirRecords))));
     }
 
     private Finding decide(
@@ -135,7 +177,9 @@ final class Comparison {
     }
 
     private static boolean isAll(long fork, Extent suspect, Extent witness) {
-        return suspect.end() <= fork + EVIDENCE_BYTES && suspect.index() >= witness.index();
+        return suspect.end() <= fork + EVIDENCE_BYTES
+                && suspect.index() >= witness.index()
+                && witness.index() != UNTOLD;
     }
 
     private interface Reader extends BiConsumer<Long, Consumer<byte @Nullable []>> {}

@@ -81,11 +81,11 @@ final class ForkSearch {
         }
         unsharedAt = target;
         // A peer refuses a position inside one of its records just as it does any other that it can't read.
-        peer.appliedIndex(index -> {
-            if (index == null) {
-                done.accept(new Result(End.UNREAD, start));
-            } else {
+        peer.isThere(isThere -> {
+            if (isThere) {
                 narrow();
+            } else {
+                done.accept(new Result(End.UNREAD, start));
             }
         });
     }

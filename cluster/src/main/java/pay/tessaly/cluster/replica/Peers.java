@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Fanout;
 import pay.tessaly.base.FeatureLevel;
@@ -14,13 +15,17 @@ import pay.tessaly.cluster.store.FileCopies;
 import pay.tessaly.cluster.store.PeerCopies;
 import pay.tessaly.cluster.store.RunId;
 
-/** The replicas that a shard has on other nodes than this one. */
-record Peers(Reactor reactor, String node, int shard) implements PeerCopies {
+/**
+ * The replicas that a shard has on other nodes than this one.
+ *
+ * @param differs names those whose histories are known to differ from this one's. Nothing is taken from them
+ */
+record Peers(Reactor reactor, String node, int shard, IntPredicate differs) implements PeerCopies {
     List<RemoteReplica> inAnyOrder() {
         Shard placed = reactor.view().placement().shard(shard);
         List<RemoteReplica> peers = new ArrayList<>();
         for (int replicaId = 0; replicaId < placed.replicas(); replicaId++) {
-            if (!placed.node(replicaId).equals(node)) {
+            if (isSource(placed, replicaId)) {
                 peers.add(RemoteReplica.of(reactor, shard, replicaId));
             }
         }
@@ -28,12 +33,16 @@ record Peers(Reactor reactor, String node, int shard) implements PeerCopies {
         return peers;
     }
 
-    /** Draws one of the shard's replicas. Null if that is this node's own. */
+    /** Draws one of the shard's replicas. Null if that is this node's own, or differs. */
     @Nullable
     RemoteReplica draw() {
         Shard placed = reactor.view().placement().shard(shard);
         int replicaId = reactor.loop().random().nextInt(placed.replicas());
-        return placed.node(replicaId).equals(node) ? null : RemoteReplica.of(reactor, shard, replicaId);
+        return isSource(placed, replicaId) ? RemoteReplica.of(reactor, shard, replicaId) : null;
+    }
+
+    private boolean isSource(Shard placed, int replicaId) {
+        return !placed.node(replicaId).equals(node) && !differs.test(replicaId);
     }
 
     @Override

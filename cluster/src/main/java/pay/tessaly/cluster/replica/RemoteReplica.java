@@ -152,6 +152,11 @@ public record RemoteReplica(Router router, int shard, String address) {
         });
     }
 
+    /** Whether it answers at all. One that isn't loaded does, and then still gives its history. */
+    void isThere(Consumer<Boolean> then) {
+        fetch(out -> LogPosition.EMPTY.write(out.number(Export.SALVAGE)), answer -> then.accept(answer != null));
+    }
+
     /** Whether the replica, which has this id, counts in quorums and knows of no loss in its log. False if it doesn't answer. */
     void isSound(int replicaId, Consumer<Boolean> then) {
         fetch(out -> out.number(Export.FENCE).number(replicaId).number(0), answer -> then.accept(answer != null));

@@ -76,7 +76,7 @@ final class Replica {
         this.id = id;
         this.onCorrupt = onCorrupt;
         custody = new Custody(reactor.loop(), reactor.background());
-        Peers peers = new Peers(reactor, shared.node(), id);
+        Peers peers = new Peers(reactor, shared.node(), id, peer -> agreement().differsFrom(peer));
         store = shared.storage().open(id, reactor.loop(), custody, peers, onCorrupt);
         refill = new Refill(reactor.loop(), peers, store, shared.moves());
         export = new Export(reactor, id, store, this::applyUpTo, () -> voter != null && voter.isSound());

@@ -35,11 +35,13 @@ final class HistoryReads {
                 () -> cold.readRecords(from, Math.min(end, from + maxBytes), then));
     }
 
-    /** Up to the first that reaches a position. */
+    /** Up to the first that reaches a position. The start may come from the archive, and so from a history that was wrong. */
     void reaching(long from, long reach, long end, Consumer<byte @Nullable []> then) {
         read(
                 () -> from < reach && hasAbsent(from, reach),
-                () -> Optional.of(file.get().recordsReaching(from, reach, end)),
+                () -> from < reach && file.get().recordsIfAny(from, end, 1).isEmpty()
+                        ? Optional.empty()
+                        : Optional.of(file.get().recordsReaching(from, reach, end)),
                 then,
                 () -> cold.readRecords(from, reach, then));
     }

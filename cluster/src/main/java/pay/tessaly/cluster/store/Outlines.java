@@ -129,10 +129,13 @@ final class Outlines {
         return Outline.stamped(file, checkpointed.end());
     }
 
-    /** Whether a peer's file is whole, and ends no later than a position. */
+    /** Whether a peer's file is whole, ends no later than a position, and is cut like any that it would replace. */
     boolean isIntactUpTo(byte[] file, long position) {
         Outline outline = Outline.read(shardFolder, file);
-        return outline != null && outline.to() <= position && outline.isIntactIn(file);
+        return outline != null
+                && outline.to() <= position
+                && (endOf(outline.from()) == 0 || endOf(outline.from()) == outline.to())
+                && outline.isIntactIn(file);
     }
 
     OutlineDraft draft(Outline.Form form, long digest, long from) {

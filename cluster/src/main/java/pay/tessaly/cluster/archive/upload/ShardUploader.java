@@ -4,6 +4,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.archive.layout.Base;
 import pay.tessaly.cluster.archive.layout.LogObject;
@@ -28,7 +30,9 @@ public final class ShardUploader implements Uploader {
     /** A restore replays the log since the last base, so about this much. */
     public static final long BASE_EVERY_MS = 300_000;
 
+    private static final Logger LOG = LoggerFactory.getLogger(ShardUploader.class);
     private static final long UNKNOWN = -1;
+    private static final long MISFIT_PAUSE_MS = 1000;
 
     /** A base, and the entries that follow it with no gap. They count only once the base is stored. */
     private final class Chain implements LogUploader.Sender {
@@ -96,6 +100,7 @@ public final class ShardUploader implements Uploader {
     private @Nullable HistoryScrub spareScrub;
     private Tiering.@Nullable Store spares;
     private String unreadable = "";
+    private String misfit = "";
 
     ShardUploader(Uplink uplink, Term term) {
         this.uplink = uplink;
@@ -247,12 +252,28 @@ public final class ShardUploader implements Uploader {
         term.store().readRecords(from, reach, records -> {
             unreadable = records == null ? term.store().cold().lastFailure() : "";
             if (records != null) {
+                misfit = "";
                 then.accept(new Segment(from, records));
+                return;
+            }
+            chain = chain != null && chain.base != null ? chain : null;
+            if (unreadable.isEmpty() && term.store().scrubber().damaged().isEmpty()) {
+                onMisfit(from);
             } else {
-                chain = chain != null && chain.base != null ? chain : null;
                 busy = false;
             }
         });
+    }
+
+    /** No record of this history starts where the stored ones end, so nothing that it could add would make a restore work. */
+    private void onMisfit(long storedEnd) {
+        boolean isNews = misfit.isEmpty();
+        misfit = "the archive's history of shard " + shard + " up to byte " + storedEnd
+                + " is from a replica that differed; run `tpay archive enable URL --replace` with an empty store";
+        if (isNews) {
+            LOG.error(misfit);
+        }
+        loop.schedule(MISFIT_PAUSE_MS, () -> busy = false);
     }
 
     private <T> void offReactor(Supplier<T> job, Consumer<T> then) {
@@ -281,6 +302,9 @@ public final class ShardUploader implements Uploader {
 
     @Override
     public String fault() {
+        if (!misfit.isEmpty()) {
+            return misfit;
+        }
         if (!unreadable.isEmpty()) {
             return "evicted history can't be copied: " + unreadable;
         }
