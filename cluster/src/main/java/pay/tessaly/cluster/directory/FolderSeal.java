@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.directory;
 
+import java.util.List;
 import java.util.function.Consumer;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -17,6 +18,11 @@ record FolderSeal(boolean isSecond, long identity) implements Encodable {
 
     boolean fits(Disk disk) {
         return equals(NONE) || disk.identity(fileOf(isSecond)) == identity;
+    }
+
+    /** From now on no record fits, but {@link #NONE}. */
+    static void destroy(Disk disk) {
+        List.of(true, false).forEach(either -> disk.delete(fileOf(either)));
     }
 
     /**

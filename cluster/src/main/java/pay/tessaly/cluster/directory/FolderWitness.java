@@ -20,6 +20,7 @@ import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.FolderState;
 import pay.tessaly.cluster.store.Format;
+import pay.tessaly.cluster.store.LogSeal;
 import pay.tessaly.cluster.store.OldFolder;
 
 /**
@@ -85,6 +86,7 @@ public final class FolderWitness implements OldFolder {
         if (saved != null) {
             load(saved.payload(), saved.level().atLeast(FeatureLevel.V0_7));
         }
+        LogSeal.check(disk, () -> FolderSeal.destroy(disk));
         if (!seal.fits(disk)) {
             LOG.warn("this node's data folder is a copy, so it is doubted until it has caught up from its peers");
             mark = new Mark(FolderState.COPY, List.of());

@@ -34,6 +34,19 @@ public interface Disk {
     /** Tells a file from any copy of it. It survives renaming, a change of owner, and a snapshot of the volume. 0 if there is no file. */
     long identity(String name);
 
+    /** @param generation changes when the number is given to another file. It is 0 where the file system doesn't tell it */
+    record Inode(long number, int generation) {
+        public static final Inode NONE = new Inode(0, 0);
+
+        public boolean differsFrom(Inode other) {
+            return number != other.number
+                    || (generation != other.generation && generation != 0 && other.generation != 0);
+        }
+    }
+
+    /** Like {@link #identity}, for a file that is still written to. It needs no time of creation, which some file systems lack. */
+    Inode inode(String name);
+
     /** The length of a file, or 0 if there is none. */
     long size(String name);
 

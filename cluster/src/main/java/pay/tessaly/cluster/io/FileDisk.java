@@ -175,6 +175,14 @@ public final class FileDisk implements Disk {
     }
 
     @Override
+    public Inode inode(String name) {
+        Path path = root.resolve(name);
+        return Files.exists(path)
+                ? new Inode((Long) io(() -> Files.getAttribute(path, "unix:ino")), Libc.generationOf(path))
+                : Inode.NONE;
+    }
+
+    @Override
     public List<String> list(String folder) {
         try (Stream<Path> children = Files.list(root.resolve(folder))) {
             return children.map(child -> String.valueOf(child.getFileName())).toList();

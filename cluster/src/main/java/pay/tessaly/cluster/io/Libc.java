@@ -17,6 +17,7 @@ final class Libc {
     private static final int O_WRONLY_CLOEXEC = 0x80001;
     private static final int FALLOC_FL_PUNCH_HOLE_KEEP_SIZE = 3;
     private static final int POSIX_FADV_DONTNEED = 4;
+    private static final long FS_IOC_GETVERSION = 0x80087601L;
     private static final int MADV_RANDOM = 1;
     private static final int MADV_WILLNEED = 3;
     private static final long PAGE_BYTES = 4096;
@@ -66,6 +67,20 @@ final class Libc {
                 FALLOC_FL_PUNCH_HOLE_KEEP_SIZE,
                 position,
                 length));
+    }
+
+    /** That of the file's inode, or 0 if the file system doesn't tell it. */
+    static int generationOf(Path file) {
+        try (Arena arena = Arena.ofConfined()) {
+            MemorySegment generation = arena.allocate(JAVA_LONG);
+            withDescriptor(file, descriptor -> (int) call(
+                    "ioctl",
+                    FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS),
+                    descriptor,
+                    FS_IOC_GETVERSION,
+                    generation));
+            return generation.get(JAVA_INT, 0);
+        }
     }
 
     /** Returns whether the file could be opened, and the call gave 0. */

@@ -35,6 +35,7 @@ final class Segments {
     private final int paddingBytes;
     private final ArrayDeque<Long> onDisk = new ArrayDeque<>();
     private Disk.@Nullable File current;
+    private @Nullable LogSeal seal;
     private long currentBytes;
     private volatile int files;
 
@@ -100,6 +101,8 @@ final class Segments {
             disk.rename(name(onDisk.remove()), name(segment));
         }
         current = disk.open(name(segment));
+        seal = seal == null ? new LogSeal(disk) : seal;
+        seal.renew(name(segment));
         currentBytes = current.size();
         onDisk.add(segment);
         files = onDisk.size();

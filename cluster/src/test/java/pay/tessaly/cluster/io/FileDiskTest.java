@@ -14,6 +14,20 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class FileDiskTest {
+    @Test
+    void anInodeOutlastsWritesAndNewNamesButNotACopy(@TempDir Path folder) throws IOException {
+        FileDisk disk = new FileDisk(folder);
+        disk.replace("first", new byte[1]);
+        var inode = disk.inode("first");
+        Files.write(folder.resolve("first"), new byte[2]);
+        disk.rename("first", "second");
+        Files.copy(folder.resolve("second"), folder.resolve("copy"));
+
+        assertThat(disk.inode("second")).isEqualTo(inode);
+        assertThat(disk.inode("copy").differsFrom(inode)).isTrue();
+        assertThat(disk.inode("first")).isEqualTo(FileDisk.Inode.NONE);
+    }
+
     /** A link to itself fails for every user, where a file's permissions don't stop root. */
     @Test
     void whatCannotBeReadIsNotTakenForMissing(@TempDir Path folder) throws IOException {

@@ -57,6 +57,11 @@ final class HeapDisk implements Disk {
     }
 
     @Override
+    public Inode inode(String name) {
+        return Inode.NONE;
+    }
+
+    @Override
     public long identity(String name) {
         return read(name) == null ? 0 : 1;
     }

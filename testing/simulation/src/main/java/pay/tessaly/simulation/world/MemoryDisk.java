@@ -6,6 +6,7 @@ import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
@@ -125,6 +126,26 @@ public final class MemoryDisk implements Disk {
         return copy;
     }
 
+    /** Like {@link #copy}, with what only the page cache has. */
+    public MemoryDisk copyAsRead() {
+        MemoryDisk copy = copy();
+        copy.files.forEach((name, file) -> {
+            byte[] content = requireNonNull(read(name));
+            file.write(0, content, content.length);
+            file.sync();
+        });
+        return copy;
+    }
+
+    /** What {@code rsync --delete} makes of this disk from a copy: it replaces only the files that have changed. */
+    public MemoryDisk syncedFrom(MemoryDisk earlier) {
+        MemoryDisk synced = earlier.copy();
+        synced.lastIdentity = Math.max(lastIdentity, earlier.lastIdentity);
+        synced.identities.replaceAll(
+                (name, _) -> Arrays.equals(read(name), earlier.read(name)) ? identity(name) : ++synced.lastIdentity);
+        return synced;
+    }
+
     private void step() {
         if (stepsToPowerCut > 0 && --stepsToPowerCut == 0) {
             time.count("power cuts inside a disk operation", 1);
@@ -152,6 +173,9 @@ public final class MemoryDisk implements Disk {
     @Override
     public File open(String name) {
         step();
+        if (!files.containsKey(name)) {
+            identities.put(name, ++lastIdentity);
+        }
         return new OpenFile(files.computeIfAbsent(name, _ -> new MemoryFile()));
     }
 
@@ -184,6 +208,7 @@ public final class MemoryDisk implements Disk {
         List<String> inside = List.copyOf(files.subMap(from + '/', from + '0').keySet());
         for (String name : inside.isEmpty() ? List.of(from) : inside) {
             files.put(to + name.substring(from.length()), Objects.requireNonNull(files.remove(name)));
+            identities.put(to + name.substring(from.length()), Objects.requireNonNullElse(identities.remove(name), 1L));
         }
         waitForDevice();
     }
@@ -197,6 +222,11 @@ public final class MemoryDisk implements Disk {
     @Override
     public long identity(String name) {
         return files.containsKey(name) ? identities.getOrDefault(name, 1L) : 0;
+    }
+
+    @Override
+    public Inode inode(String name) {
+        return new Inode(identity(name), 0);
     }
 
     @Override
