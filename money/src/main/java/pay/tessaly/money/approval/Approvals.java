@@ -327,8 +327,7 @@ public final class Approvals implements Part {
         return open.values().stream().filter(each -> {
             Making making = makings.get(each.request().id());
             return each.isOverdue(nowMs)
-                    && (each.status() == Approval.Status.AWAITING_APPROVAL
-                            || (making != null && making.isTraced() && !making.isGivenUp()));
+                    && (each.status() == Approval.Status.AWAITING_APPROVAL || (making != null && !making.isGivenUp()));
         });
     }
 

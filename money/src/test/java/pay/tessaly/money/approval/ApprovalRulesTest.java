@@ -105,6 +105,20 @@ class ApprovalRulesTest {
     }
 
     @Test
+    void butItIsNotMadeOnceItIsOverdue() {
+        assertThat(isAllowed("a", 1001)).isFalse();
+        var approve = new ApprovalCommand.Approve(request("a", 1001).id(), Requester.of("bob", ""));
+        apply(approve);
+        approvals.upgrade(FeatureLevel.V0_8);
+        nowMs += Approval.LIFE_MS;
+
+        Decoder answer = Desk.open(apply(approve));
+
+        assertThat(Approval.read(answer).status()).isEqualTo(Approval.Status.APPROVED);
+        assertThat(Making.read(answer).error()).startsWith("expired ");
+    }
+
+    @Test
     void aStepOfAnEarlierRoundDoesNothing() {
         approvals.upgrade(FeatureLevel.V0_8);
         assertThat(isAllowed("a", 1001)).isFalse();

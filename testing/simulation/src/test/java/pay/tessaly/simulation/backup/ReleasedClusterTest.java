@@ -171,6 +171,10 @@ class ReleasedClusterTest {
         steps.nameGateways("gateway-1", "b");
         steps.resume("{}");
         call("POST", "checkouts/cardless/confirm", "");
+        if (isSince07(release)) {
+            // A restore suspends the keys, and the request of a suspended key can't be approved.
+            call("POST", "keys/clerk/reinstate", "");
+        }
         assertGoesOn(release);
     }
 
