@@ -30,9 +30,9 @@ A played node sends today's messages, so only `DataFolderTest` and the black-box
 
 `Correction` and `FirstLevelChargebacks` aren't in a `legacy` package. The rules call them and they call the rules, so the packages would form a cycle.
 
-## What is left
+## What was left
 
-A child that was still filling when a cluster of 0.3 stopped takes its parent's posting checkouts after it has risen. One of them can read as pending for a commit. The manual says to let a split finish first.
+A child that was still filling when a cluster of 0.3 stopped took its parent's posting checkouts after it had risen. Release 0.8 [closes that](bugs/child-of-an-old-split-goes-backward.md).
 
 ## Measured
 

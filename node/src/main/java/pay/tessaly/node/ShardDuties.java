@@ -75,6 +75,7 @@ record ShardDuties(
         Orchestrator orchestrator = state.part(Orchestrator.class);
         int stretchBytes = config.node().logSegmentBytes();
         var sagas = new CheckoutLeader(site, stint, orchestrator, state.part(LaterSearches.class));
+        var splits = new SplitDuty(site.reactor(), site.shard(), stint, state);
         return ofBothKinds(sagas, stint)
                 .with(
                         PartTag.RELEASES,
@@ -90,7 +91,8 @@ record ShardDuties(
                                 stint,
                                 state.part(TransactionLog.class),
                                 gateways.lineOn(site.reactor())))
-                .with(PartTag.SPLITS, new SplitDuty(site.reactor(), site.shard(), stint, state));
+                .with(PartTag.SPLITS, splits)
+                .keepingCallersOutWhile(splits::awaitsOldPosts);
     }
 
     private Duties ofLedger(Stint stint) {

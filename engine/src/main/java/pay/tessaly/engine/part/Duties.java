@@ -2,6 +2,7 @@ package pay.tessaly.engine.part;
 
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -19,6 +20,7 @@ public final class Duties {
 
     private final SagaDuty sagas;
     private final Map<PartTag, Duty> byTag = new EnumMap<>(PartTag.class);
+    private BooleanSupplier callersWait = () -> false;
 
     public Duties(SagaDuty sagas) {
         this.sagas = sagas;
@@ -28,6 +30,15 @@ public final class Duties {
     public Duties with(PartTag tag, Duty duty) {
         byTag.put(tag, duty);
         return this;
+    }
+
+    public Duties keepingCallersOutWhile(BooleanSupplier condition) {
+        callersWait = condition;
+        return this;
+    }
+
+    boolean keepsCallersOut() {
+        return callersWait.getAsBoolean();
     }
 
     SagaDuty sagas() {

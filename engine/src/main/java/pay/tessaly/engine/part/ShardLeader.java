@@ -167,6 +167,7 @@ public final class ShardLeader implements LeaderRole {
         Decoder body = state.history().encloses() ? command.fork() : command;
         PartTag tag = PartTag.take(body);
         if (duties == null
+                || duties.keepsCallersOut()
                 || state.ownership().isFilling()
                 || leader.continuity().isImminent()) {
             return new Decision.AnswerNow(notServing());
@@ -194,7 +195,7 @@ public final class ShardLeader implements LeaderRole {
     public void read(Decoder query, Consumer<Answer> reply) {
         followPromotion();
         boolean takesAnyPast = AnyPast.take(query);
-        if (duties == null) {
+        if (duties == null || duties.keepsCallersOut()) {
             reply.accept(notServing());
         } else if (Coverage.starts(query) && !Coverage.read(query).holdsAt(shard, state.ownership())) {
             reply.accept(Answer.unavailable("a shard is being split"));

@@ -26,6 +26,7 @@ public final class SplitDuty implements Duty {
     private final SplitState state;
     private final Ownership ownership;
     private final @Nullable Filler filler;
+    private final boolean beganWithOldOutbox;
 
     public SplitDuty(Reactor reactor, Shard shard, Stint stint, ShardState shardState) {
         this.stint = stint;
@@ -34,6 +35,12 @@ public final class SplitDuty implements Duty {
         ownership = state.ownership();
         Split origin = reactor.view().placement().splits().thatMade(shard.id());
         filler = origin == null ? null : new Filler(reactor, stint, state, origin);
+        beganWithOldOutbox = state.sharesOldOutbox();
+    }
+
+    /** A child waits for these as its parent did: see {@link pay.tessaly.engine.legacy.InheritedOutbox}. */
+    public boolean awaitsOldPosts() {
+        return beganWithOldOutbox && state.orchestrator.outbox().isSharing();
     }
 
     @Override

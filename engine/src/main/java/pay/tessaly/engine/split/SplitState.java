@@ -149,9 +149,18 @@ public final class SplitState implements Part {
         return copiedUpTo;
     }
 
-    /** The command that takes over scans the history from the handover's first part on. */
+    /** The command that takes over scans the history from the handover's first part on, and {@link #sharesOldOutbox} reads that part. */
     public long pinnedFrom() {
-        return ownership.isFilling() && firstHandoverPart != NO_POSITION ? firstHandoverPart : Long.MAX_VALUE;
+        return firstHandoverPart != NO_POSITION
+                        && (ownership.isFilling() || orchestrator.outbox().isSharing())
+                ? firstHandoverPart
+                : Long.MAX_VALUE;
+    }
+
+    /** Whether it has entries left that a parent of release 0.3 may have handed over. */
+    boolean sharesOldOutbox() {
+        return orchestrator.outbox().isSharing()
+                && HandoverPart.read(history.read(firstHandoverPart)).level() == FeatureLevel.V0_3;
     }
 
     long parkedHoldsTaken() {

@@ -101,7 +101,12 @@ final class Stage {
 
     /** From now on, no other shard can be reached. The nodes still answer pings, so none counts as cut off and refuses its clients. */
     void silenceOtherShards() {
-        hearsOthers = (_, message) -> message.type() == Message.Type.GOSSIP;
+        silence(message -> message.type() != Message.Type.GOSSIP);
+    }
+
+    /** From now on, these messages are lost, unless they are between the replicas. */
+    void silence(Predicate<Message> which) {
+        hearsOthers = (_, message) -> !which.test(message);
     }
 
     /** Lets time pass until such a message is sent. */

@@ -6,6 +6,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.check.ReplicasAgree;
 import pay.tessaly.simulation.script.EarlyCaptureCalls;
 import pay.tessaly.simulation.script.FarApart;
+import pay.tessaly.simulation.script.HandedOverAtUpgrade;
 import pay.tessaly.simulation.script.LostAcknowledgement;
 import pay.tessaly.simulation.script.UnacknowledgedAtUpgrade;
 import pay.tessaly.simulation.world.Shape;
@@ -30,6 +31,13 @@ final class OverlapSuites {
                                 world -> List.of(new UnacknowledgedAtUpgrade(world)),
                                 FeatureLevel.V0_3),
                         4),
+                new Suites.Listed(
+                        new Suite(
+                                "inherited-handover",
+                                LostAcknowledgement::shape,
+                                world -> List.of(new HandedOverAtUpgrade(world)),
+                                FeatureLevel.V0_3),
+                        3),
                 new Suites.Listed(
                         new Suite(
                                 "lost-acknowledgement",
