@@ -62,7 +62,7 @@ final class HistoryRepair {
         if (halted && !wasHalted) {
             LOG.error("""
                     this replica of shard {} is halted: its history is damaged at byte {}, and no peer has sent that record. \
-                    Nothing is deleted, and it goes on asking. Start the shard's other nodes, or restore a backup""", shard, damaged);
+                    Nothing is deleted, and it goes on asking. Start the shard's other nodes and the archive's store, or restore a backup""", shard, damaged);
         }
         RemoteReplica peer = !damaged.isEmpty() && !fetching && nowMs >= nextMs ? peers.draw() : null;
         if (peer != null) {
