@@ -12,7 +12,7 @@ plant index-lacks-evicted-keys eviction-stories:5 store/HistoryFile 'item.positi
 plant ended-hold-stays eviction-stories:14 checkout/OldRecords 'parkedUntilMs < nextDueMs' 'parkedUntilMs == ParkedTimes.NEVER_PARKED'
 plant rebuild-needs-the-store eviction-stories:1 replica/Import 'if (!isTiered)' 'if (true)'
 plant earlier-store-forgotten eviction-stories:4 placement/Tiering 'archive == null || !archive.stage().protects()' 'archive == null'
-plant predecessor-not-asked eviction-stories:5 tier/SegmentReader 'mark.isEmpty()' true
+plant predecessor-not-asked eviction-stories:5 tier/SegmentReader 'owner.shares(name)' 'owner.sharedUpTo() == Long.MAX_VALUE'
 plant search-skips-evicted eviction-stories:1 search/Search '!unfetched.isEmpty()' false
 plant cold-read-silences-shard eviction-stories:14 replica/FetchWait 'PATIENCE_MS = 500' 'PATIENCE_MS = 2500'
 plant hold-watch-meets-evicted tiered-faults:2 gateway/SpareHolds 'catch (Evicted _)' 'catch (ArithmeticException _)'

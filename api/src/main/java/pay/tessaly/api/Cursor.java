@@ -9,6 +9,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.RestorePoint;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.placement.Splits;
 import pay.tessaly.engine.json.Json;

@@ -4,11 +4,11 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
 import pay.tessaly.api.ApiKey;
-import pay.tessaly.api.RestorePoint;
 import pay.tessaly.api.access.CallbackSecrets;
 import pay.tessaly.backoffice.events.WebhookSuspension;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.RestorePoint;
 import pay.tessaly.cluster.placement.Setting;
 import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.engine.backup.Manifest;
@@ -30,10 +30,13 @@ public final class RestoredSettings {
         Placement old = backup.placement();
         Map<String, String> settings = forRecovery(old, backup.takenAtMs());
         settings.putAll(LastBackup.TAKEN_AT_MS.to(backup.takenAtMs()));
-        if (Tiering.isUsed(old)) {
-            // A backup has the whole history.
+        if (Tiering.isUsed(old) || Tiering.SPARE_STORE.isSetIn(old)) {
+            // A backup has the whole history, and its new nodes have tested no store.
             settings.putAll(Setting.together(
-                    Tiering.BUDGET.removal(), Tiering.KEEP_LOCAL.removal(), Tiering.EARLIER_STORES.removal()));
+                    Tiering.BUDGET.removal(),
+                    Tiering.KEEP_LOCAL.removal(),
+                    Tiering.EARLIER_STORES.removal(),
+                    Tiering.SPARE_STORE.removal()));
         }
         Map<Integer, Long> ends = new HashMap<>();
         backup.parts().forEach(part -> ends.put(part.shard(), part.taken().historyEnd()));

@@ -169,10 +169,15 @@ record ArchiveRoutes(ArchiveControl archive) {
         Runnable save = () -> new DirectoryWrites(exchange)
                 .revise(ArchiveSetting.PREFIX, placement -> keeping(placement, bytes, spares), () -> show(exchange));
         ArchiveSetting setting = ArchiveSetting.of(exchange.placement());
-        if (spares == null || setting == null || StoreAddress.overlap(spares, setting.url())) {
+        // An earlier release's restore of a backup kept the old cluster's spare store, which these nodes haven't
+        // tested.
+        String untested = spares != null || Tiering.isUsed(exchange.placement())
+                ? spares
+                : Tiering.SPARE_STORE.findIn(exchange.placement()).orElse(null);
+        if (untested == null || setting == null || StoreAddress.overlap(untested, setting.url())) {
             save.run();
         } else {
-            onceOpen(exchange, spares, setting.url(), save);
+            onceOpen(exchange, untested, setting.url(), save);
         }
     }
 

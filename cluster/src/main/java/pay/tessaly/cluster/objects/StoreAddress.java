@@ -25,6 +25,10 @@ public record StoreAddress(String bucket, Path path) {
                         || second.path.startsWith(first.path));
     }
 
+    public static boolean isFolder(String url) {
+        return of(url).bucket.isEmpty();
+    }
+
     private static StoreAddress of(String url) {
         try {
             if (url.startsWith("s3:")) {

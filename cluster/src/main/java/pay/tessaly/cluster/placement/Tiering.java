@@ -100,12 +100,10 @@ public final class Tiering {
         return List.copyOf(stores);
     }
 
-    /** Where the second copies are written. Null if the cluster has never had an archive of its own. */
-    public static @Nullable Store spareStore(Placement placement) {
+    /** The address at which the second copies are written. Null if the cluster has never had an archive of its own. */
+    public static @Nullable String spareStore(Placement placement) {
         ArchiveSetting archive = ArchiveSetting.latest(placement);
-        return archive == null
-                ? null
-                : new Store(archive.clusterId(), SPARE_STORE.findIn(placement).orElse(archive.url()));
+        return archive == null ? null : SPARE_STORE.findIn(placement).orElse(archive.url());
     }
 
     /** The changes that put another archive in the place of the present one. */

@@ -1,49 +1,32 @@
 package pay.tessaly.cluster.restore;
 
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.archive.layout.Base;
 import pay.tessaly.cluster.archive.layout.LogObject;
 import pay.tessaly.cluster.archive.layout.Mark;
 import pay.tessaly.cluster.archive.layout.Names;
-import pay.tessaly.cluster.archive.layout.Segment;
 import pay.tessaly.cluster.archive.layout.StoredCut;
 import pay.tessaly.cluster.archive.layout.StoredPlacement;
-import pay.tessaly.cluster.host.ObjectStore;
-import pay.tessaly.cluster.placement.Tiering;
-import pay.tessaly.cluster.store.ShardFiles;
 
 /** What a store has of one cluster, in one epoch. The cluster may still be adding to it. */
 public final class ArchivedCluster {
-    /** Of each shard that is being fetched. */
-    private static final long BYTES_AHEAD = 16 << 20;
-
-    private static final int MAX_SEGMENTS_AHEAD = 64;
     private static final int LISTINGS_AT_ONCE = 128;
 
     private final BlockingStore store;
-    private final @Nullable BlockingStore secondStore;
     private final Names names;
     private final Names.Epoch epoch;
     private volatile boolean needsHeads;
 
-    private ArchivedCluster(BlockingStore store, @Nullable BlockingStore secondStore, Names names, Names.Epoch epoch) {
-        this.secondStore = secondStore;
+    private ArchivedCluster(BlockingStore store, Names names, Names.Epoch epoch) {
         this.store = store;
         this.names = names;
         this.epoch = epoch;
@@ -56,23 +39,13 @@ public final class ArchivedCluster {
 
     /** Those of which the store has anything by now, newest first. */
     List<ArchivedCluster> epochs() {
-        return epochsOf(store, names)
-                .map(each -> new ArchivedCluster(store, secondStore, names, each.epoch))
-                .toList();
-    }
-
-    /** The same, with any other store that has its second copies. That is asked only for what the archive lacks. */
-    public ArchivedCluster withSecondStore(Function<String, ObjectStore> stores) {
-        String url = Tiering.SPARE_STORE.findIn(placement().placement()).orElse(null);
-        return url == null
-                ? this
-                : new ArchivedCluster(store, new BlockingStore(stores.apply(url), store.foreground()), names, epoch);
+        return epochsOf(store, names).toList();
     }
 
     private static Stream<ArchivedCluster> epochsOf(BlockingStore store, Names names) {
         return Names.numbersIn(store.list(names.epochs())).reversed().stream()
                 .map(names::epoch)
-                .map(epoch -> new ArchivedCluster(store, null, names, epoch));
+                .map(epoch -> new ArchivedCluster(store, names, epoch));
     }
 
     boolean hasPlacement() {
@@ -243,97 +216,6 @@ public final class ArchivedCluster {
         return findInLog(LongStream.range(sure, Math.min(last, object.number()))
                         .mapToObj(number -> new LogObject.Name(object.run(), number)))
                 .contains(Optional.empty());
-    }
-
-    /** Gives the segments that cover a stretch of a shard's history, in order. The first may start earlier. */
-    void readHistory(int shard, long from, long upTo, Consumer<Segment> sink) {
-        readHistory(names, shard, from, upTo, sink);
-    }
-
-    private void readHistory(Names owner, int shard, long from, long upTo, Consumer<Segment> sink) {
-        List<Segment.Name> segments = segmentsOf(owner, shard, from, upTo, upTo);
-        long reached = segments.isEmpty() ? from : segments.getLast().to();
-        if (reached < upTo) {
-            throw new RestoreException("the object in " + owner.history(shard) + " that holds byte " + reached
-                    + " of the shard's history is missing from the archive");
-        }
-        ArrayDeque<CompletableFuture<Optional<Segment>>> ahead = new ArrayDeque<>();
-        ArrayDeque<Segment.Name> unasked = new ArrayDeque<>(segments);
-        long given = from;
-        for (Segment.Name name : segments) {
-            while (!unasked.isEmpty()
-                    && ahead.size() < MAX_SEGMENTS_AHEAD
-                    && unasked.getFirst().from() < name.from() + BYTES_AHEAD) {
-                ahead.add(startFind(owner, unasked.remove()));
-            }
-            Segment segment = store.join(ahead.remove()).orElseThrow(() -> BlockingStore.missing(name.in(owner)));
-            if (segment.isInherited()) {
-                Names predecessor =
-                        new Names(store.get(owner.predecessor(), Mark::read).by());
-                readHistory(predecessor, shard, given, Math.min(upTo, name.to()), sink);
-            } else {
-                sink.accept(segment);
-            }
-            given = name.to();
-        }
-    }
-
-    private CompletableFuture<Optional<Segment>> startFind(Names owner, Segment.Name name) {
-        String spare = name.under(owner.spares(name.shard()));
-        var own = Segment.eitherCopy(
-                store.startFind(name.in(owner), Segment::read), () -> store.startFind(spare, Segment::read));
-        return secondStore == null ? own : Segment.eitherCopy(own, () -> secondStore.startFind(spare, Segment::read));
-    }
-
-    /** How far whole segments cover a shard's history, without passing this position. */
-    long segmentsEnd(int shard, long limit) {
-        long listedUpTo = listed(store, names.history(shard), shard)
-                .mapToLong(Segment.Name::to)
-                .max()
-                .orElse(0);
-        return segmentsOf(names, shard, ShardFiles.START, limit, Math.min(limit, listedUpTo)).stream()
-                .mapToLong(Segment.Name::to)
-                .filter(to -> to <= limit)
-                .max()
-                .orElse(ShardFiles.START);
-    }
-
-    /** @param needed the second store is asked too if the archive's own segments end before this */
-    private List<Segment.Name> segmentsOf(Names owner, int shard, long from, long upTo, long needed) {
-        List<Segment.Name> own = Stream.of(owner.history(shard), owner.spares(shard))
-                .flatMap(folder -> listed(store, folder, shard))
-                .toList();
-        List<Segment.Name> chain = unbroken(own.stream(), from, upTo);
-        return secondStore == null || (chain.isEmpty() ? from : chain.getLast().to()) >= needed
-                ? chain
-                : unbroken(Stream.concat(own.stream(), listed(secondStore, owner.spares(shard), shard)), from, upTo);
-    }
-
-    private static Stream<Segment.Name> listed(BlockingStore in, String folder, int shard) {
-        return Segment.Name.allIn(in.list(folder), shard).stream();
-    }
-
-    /** An inherited segment spans many. A cluster that has since written its own doesn't need it, so the shortest is taken. */
-    private static List<Segment.Name> unbroken(Stream<Segment.Name> listed, long from, long upTo) {
-        ArrayDeque<Segment.Name> later = listed.sorted(Comparator.comparingLong(Segment.Name::from))
-                .collect(Collectors.toCollection(ArrayDeque::new));
-        PriorityQueue<Segment.Name> begun =
-                new PriorityQueue<>(Comparator.comparingLong(name -> name.to() - name.from()));
-        List<Segment.Name> chain = new ArrayList<>();
-        for (long reached = from; reached < upTo; ) {
-            while (!later.isEmpty() && later.getFirst().from() <= reached) {
-                begun.add(later.remove());
-            }
-            Segment.Name next = begun.poll();
-            if (next == null) {
-                break;
-            }
-            if (next.to() > reached) {
-                chain.add(next);
-                reached = next.to();
-            }
-        }
-        return chain;
     }
 
     private static <T> Optional<T> last(List<T> items) {

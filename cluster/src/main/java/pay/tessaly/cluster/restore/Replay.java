@@ -56,14 +56,18 @@ public final class Replay<M extends StateMachine> implements AutoCloseable {
 
     /** @param machines makes a shard's empty state machine */
     public Replay(
-            ArchivedCluster cluster, Placement placement, Disk work, BiFunction<Shard, ShardHistory, M> machines) {
+            ArchivedCluster cluster,
+            ArchivedHistory segments,
+            Placement placement,
+            Disk work,
+            BiFunction<Shard, ShardHistory, M> machines) {
         this.cluster = cluster;
         this.placement = placement;
         foreground = cluster.store().foreground();
         for (Shard shard : placement.workingShards()) {
             if (shard.id() != Shard.DIRECTORY_ID) {
-                shards.add(
-                        new ShardReplay<>(cluster, work, shard, placement, history -> machines.apply(shard, history)));
+                shards.add(new ShardReplay<>(
+                        cluster, segments, work, shard, placement, history -> machines.apply(shard, history)));
             }
         }
     }

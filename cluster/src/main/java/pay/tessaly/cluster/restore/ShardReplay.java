@@ -35,6 +35,7 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
     private static final int BUDGET_PARTS = 2;
 
     private final ArchivedCluster cluster;
+    private final ArchivedHistory segments;
     private final Disk disk;
     private final Shard shard;
     private final Function<ShardHistory, M> machines;
@@ -51,9 +52,15 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
 
     /** @param machines makes the shard's empty state machine */
     ShardReplay(
-            ArchivedCluster cluster, Disk disk, Shard shard, Placement placement, Function<ShardHistory, M> machines) {
+            ArchivedCluster cluster,
+            ArchivedHistory segments,
+            Disk disk,
+            Shard shard,
+            Placement placement,
+            Function<ShardHistory, M> machines) {
         this.placement = placement;
         this.cluster = cluster;
+        this.segments = segments;
         this.disk = disk;
         this.shard = shard;
         this.machines = machines;
@@ -66,7 +73,7 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
     /** For a command from before the cluster began to evict, which brings no records. */
     private byte[] readSegment(long from, long to) {
         List<Segment> found = new ArrayList<>();
-        cluster.readHistory(shard.id(), from, to, found::add);
+        segments.read(shard.id(), from, to, found::add);
         return found.getFirst().records();
     }
 
@@ -85,6 +92,11 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
     /** How much of the history is the old cluster's. */
     public long archivedEnd() {
         return archivedEnd;
+    }
+
+    /** How much of the history only the stores have. */
+    public long evictedEnd() {
+        return files.evictedUpTo();
     }
 
     /** Whether the archive has nothing of it. It is then empty. */
@@ -121,7 +133,7 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
         boolean isAhead = entry > reach.lastEntry().applyAsLong(shard.id()) || next.number() > last + 1;
         if (isAhead
                 || entry < newest.entry()
-                || entry < outlinedAsOf().orElse(0)
+                || areOutlinesTooThin(entry)
                 || next.run() != newest.log().run()
                 || cluster.hasHoleBefore(next, last)) {
             return false;
@@ -134,7 +146,7 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
     private void load(Base.Name name) {
         Base base = cluster.store().get(name.in(cluster.epoch()), Base::read);
         evictOld(base, name.entry());
-        cluster.readHistory(
+        segments.read(
                 shard.id(),
                 /* from= */ Math.max(files.evictedUpTo(), fetchedUpTo().orElse(ShardFiles.START)),
                 /* upTo= */ base.tail().from(),
@@ -150,12 +162,9 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
         open(base.historyEnd()).load(base.image().decoder());
     }
 
-    /** Every segment is read, but no disk need have room for more than the cluster kept. */
+    /** Every segment is read, but one that is in two stores needs no room. The new nodes evict the others by the usual rule. */
     private void evictOld(Base base, long baseEntry) {
-        // Outlines that were made for a later state lack records that this one's commands still need.
-        boolean areTooThin =
-                files.evictedUpTo() > ShardFiles.START && outlinedAsOf().orElse(Long.MAX_VALUE) > baseEntry;
-        if (areTooThin || files.evictedUpTo() > base.tail().from()) {
+        if (areOutlinesTooThin(baseEntry) || files.evictedUpTo() > base.tail().from()) {
             saveFetched(ShardFiles.START);
             files.deleteOutlines();
         }
@@ -163,7 +172,10 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
         long keptBytes = Tiering.usableBudgetBytes(placement)
                 / BUDGET_PARTS
                 / placement.workingShards().size();
-        long limit = Math.min(base.tail().from(), base.historyEnd() - keptBytes);
+        long wanted = Math.min(base.tail().from(), base.historyEnd() - keptBytes);
+        long limit = wanted <= files.evictedUpTo()
+                ? wanted
+                : Math.min(wanted, base.evictedUpTo().orElseGet(() -> segments.secondCopiesEnd(shard.id())));
         if (limit <= files.evictedUpTo()) {
             return;
         }
@@ -173,7 +185,7 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
         if (rule != null) {
             saveFetched(fetchedUpTo().orElse(ShardFiles.START));
             int cutBytes = requireNonNull(ArchiveSetting.latest(placement)).segmentBytes();
-            cluster.readHistory(shard.id(), files.evictedUpTo(), Math.min(limit, rule.pinnedFrom()), segment -> {
+            segments.read(shard.id(), files.evictedUpTo(), Math.min(limit, rule.pinnedFrom()), segment -> {
                 if (segment.to() <= rule.pinnedFrom()) {
                     files.evict(segment.from(), segment.records(), rule, placement.featureLevel(), cutBytes);
                 }
@@ -181,10 +193,13 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
         }
     }
 
-    /** No outline here was made for a state after this entry. Releases before 0.8 didn't note it. */
-    private OptionalLong outlinedAsOf() {
+    /**
+     * Outlines that were made for a later state lack records that this one's commands still need. Releases before 0.8 didn't note the
+     * state, and evicted history that had no second copy, so theirs never do.
+     */
+    private boolean areOutlinesTooThin(long forEntry) {
         Decoder in = Format.RESTORE.read(disk, file("outlined"));
-        return in == null ? OptionalLong.empty() : OptionalLong.of(in.number());
+        return in == null ? files.evictedUpTo() > ShardFiles.START : in.number() > forEntry;
     }
 
     private M open(long historyEnd) {

@@ -5,12 +5,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.archive.layout.Mark;
 import pay.tessaly.cluster.archive.layout.Names;
 import pay.tessaly.cluster.archive.layout.Segment;
 import pay.tessaly.cluster.archive.layout.StoredPlacement;
 import pay.tessaly.cluster.host.ObjectStore;
+import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.cluster.store.ShardFiles;
 
 /**
@@ -36,7 +38,7 @@ public final class Succession {
         for (Names names : named.isEmpty() ? all : named) {
             String choice = "\n  --cluster " + names.root();
             try {
-                Optional<ArchivedCluster> live = isLive(names) ? ArchivedCluster.find(store, names) : Optional.empty();
+                Optional<ArchivedCluster> live = findIfLive(names, all);
                 if (live.isPresent()) {
                     StoredPlacement stored = live.get().placement();
                     String name = stored.placement().clusterName();
@@ -71,11 +73,37 @@ public final class Succession {
                         "say with --cluster which of the archives there is meant:" + String.join("", choices));
     }
 
-    private boolean isLive(Names cluster) {
-        return named(cluster.successor()).isEmpty()
-                && named(cluster.predecessor())
-                        .map(predecessor -> named(predecessor.successor()).equals(Optional.of(cluster)))
-                        .orElse(true);
+    /** Each of the two facts is in the store twice, so that the loss of one object changes neither. */
+    private Optional<ArchivedCluster> findIfLive(Names cluster, List<Names> all) {
+        boolean isReplaced = all.stream().anyMatch(other -> !other.equals(cluster) && hasReplaced(other, cluster))
+                || named(cluster.successor()).isPresent();
+        return isReplaced
+                ? Optional.empty()
+                : ArchivedCluster.find(store, cluster).filter(this::wasLive);
+    }
+
+    /** A standby is promoted when the mark is written, and its settings say so a moment later. */
+    private boolean wasLive(ArchivedCluster cluster) {
+        OptionalLong predecessor =
+                StandbySetting.predecessor(cluster.placement().placement());
+        return predecessor.isEmpty()
+                || named(new Names(predecessor.getAsLong()).successor()).equals(Optional.of(cluster.names()));
+    }
+
+    /** By the heir's own objects. A neighbour's may be under another key. */
+    private boolean hasReplaced(Names heir, Names old) {
+        try {
+            return named(heir.predecessor()).equals(Optional.of(old))
+                    && ArchivedCluster.find(store, heir)
+                            .filter(found ->
+                                    !StandbySetting.isOn(found.placement().placement()))
+                            .isPresent();
+        } catch (RestoreException failure) {
+            if (!failure.isUnreadable()) {
+                throw failure;
+            }
+            return false;
+        }
     }
 
     private Optional<Names> named(String mark) {
@@ -105,13 +133,21 @@ public final class Succession {
     /**
      * The new cluster's archive refers to the old one's history, and so needn't upload it again.
      *
+     * @param evictedEnds by shard, how much of the history the new nodes lack. Beyond that they upload whatever follows a gap in the
+     *     archive, such as among its last uploads, so this needs no other store
      * @param historyEnds by shard, how much of the history the two share
      */
-    public void open(ArchivedCluster old, long newClusterId, Map<Integer, Long> historyEnds) {
+    public void open(
+            ArchivedCluster old,
+            ArchivedHistory segments,
+            long newClusterId,
+            Map<Integer, Long> evictedEnds,
+            Map<Integer, Long> historyEnds) {
         Names names = new Names(newClusterId);
         store.putIfAbsent(names.predecessor(), mark(old.names().clusterId()));
         store.foreground().forEach(List.copyOf(historyEnds.entrySet()), shard -> {
-            long inherited = old.segmentsEnd(shard.getKey(), shard.getValue());
+            long inherited = segments.unbrokenEnd(
+                    shard.getKey(), evictedEnds.getOrDefault(shard.getKey(), ShardFiles.START), shard.getValue());
             if (inherited > ShardFiles.START) {
                 store.putIfAbsent(
                         new Segment.Name(shard.getKey(), ShardFiles.START, inherited).in(names),

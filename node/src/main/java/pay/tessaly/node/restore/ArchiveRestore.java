@@ -9,7 +9,6 @@ import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import pay.tessaly.api.RestorePoint;
 import pay.tessaly.api.backup.RestoredSettings;
 import pay.tessaly.cluster.archive.layout.StoredCut;
 import pay.tessaly.cluster.host.Disk;
@@ -17,10 +16,12 @@ import pay.tessaly.cluster.host.ObjectStore;
 import pay.tessaly.cluster.placement.ArchiveMove;
 import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.placement.Placement;
+import pay.tessaly.cluster.placement.RestorePoint;
 import pay.tessaly.cluster.placement.Split;
 import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.cluster.placement.Tiering;
 import pay.tessaly.cluster.restore.ArchivedCluster;
+import pay.tessaly.cluster.restore.ArchivedHistory;
 import pay.tessaly.cluster.restore.BlockingStore;
 import pay.tessaly.cluster.restore.Foreground;
 import pay.tessaly.cluster.restore.Replay;
@@ -45,7 +46,12 @@ public final class ArchiveRestore {
      * @param settings the changes that the new cluster starts with
      * @param endMs the time of day up to which it has everything
      */
-    public record Copy(Source source, Map<String, String> settings, Map<Integer, Long> historyEnds, long endMs) {
+    public record Copy(
+            Source source,
+            Map<String, String> settings,
+            Map<Integer, Long> evictedEnds,
+            Map<Integer, Long> historyEnds,
+            long endMs) {
         public Placement placement() {
             return source.placement();
         }
@@ -55,6 +61,7 @@ public final class ArchiveRestore {
     private final Foreground foreground;
     private final Succession succession;
     private final ArchivedCluster cluster;
+    private final ArchivedHistory segments;
     private boolean acceptsLoss;
 
     /** @param meant which of the store's clusters, if it has several */
@@ -63,7 +70,8 @@ public final class ArchiveRestore {
         this.url = url;
         this.foreground = foreground;
         succession = new Succession(new BlockingStore(stores.apply(url), foreground));
-        cluster = succession.liveCluster(meant).withSecondStore(stores);
+        cluster = succession.liveCluster(meant);
+        segments = new ArchivedHistory(cluster, stores);
     }
 
     /** From now on the archive may lack its newest objects, and is restored as a backup is. */
@@ -113,7 +121,7 @@ public final class ArchiveRestore {
         beforeSeal.run();
         succession.fence(cluster, newClusterId);
         Copy copy = read(work, newClusterId, false);
-        succession.open(cluster, newClusterId, copy.historyEnds);
+        succession.open(cluster, segments, newClusterId, copy.evictedEnds, copy.historyEnds);
         ArchiveSetting old = copy.source.newest();
         ArchiveSetting.Stage stage = old.stage().trails() ? ArchiveSetting.Stage.CATCHING_UP : ArchiveSetting.Stage.ON;
         copy.settings.putAll(
@@ -177,6 +185,8 @@ public final class ArchiveRestore {
         Placement placement = source.placement();
         Map<Integer, Long> historyEnds = new HashMap<>();
         replay.shards().forEach(shard -> historyEnds.put(shard.shard().id(), shard.archivedEnd()));
+        Map<Integer, Long> evictedEnds = new HashMap<>();
+        replay.shards().forEach(shard -> evictedEnds.put(shard.shard().id(), shard.evictedEnd()));
         Map<String, String> settings = new HashMap<>(
                 source.isComplete()
                         ? RecoveryStage.carriedOver(placement, newClusterId)
@@ -185,7 +195,7 @@ public final class ArchiveRestore {
             settings.putAll(Tiering.EARLIER_STORES.to(List.of(new Tiering.Store(placement.clusterId(), url))));
         }
         new RestorePoint(placement.clusterId(), endMs, historyEnds).addTo(placement, settings);
-        return new Copy(source, settings, historyEnds, endMs);
+        return new Copy(source, settings, evictedEnds, historyEnds, endMs);
     }
 
     private static Replay.Start startOf(Source source, Replay<OfflineShard> replay, boolean mayBeRunning) {
@@ -194,9 +204,10 @@ public final class ArchiveRestore {
                 : replay.startOf(source.cut());
     }
 
-    private static Replay<OfflineShard> open(Source source, Disk work) {
+    private Replay<OfflineShard> open(Source source, Disk work) {
         return new Replay<>(
                 source.epoch(),
+                segments,
                 source.placement(),
                 work,
                 (shard, history) -> new OfflineShard(ShardStates.create(source.placement(), shard, history)));

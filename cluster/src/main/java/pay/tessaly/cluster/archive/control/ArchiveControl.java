@@ -52,6 +52,7 @@ public final class ArchiveControl {
     /** By epoch, all for one uplink. */
     private final Map<Integer, Sweeper> sweepers = new TreeMap<>();
 
+    private @Nullable MarkScrub marks;
     private @Nullable ArchiveSetting lastFoundWell;
     private long wellSinceMs;
     private boolean stepping;
@@ -157,9 +158,11 @@ public final class ArchiveControl {
 
     private void keepHouse(Uplink uplink) {
         int current = uplink.setting().epoch();
-        if (!sweepers.containsKey(current)) {
+        if (marks == null || !sweepers.containsKey(current)) {
             sweepers.clear();
+            marks = new MarkScrub(loop, uplink);
         }
+        marks.tick(reactor.view().newest());
         for (int epoch = uplink.setting().stage().protects() ? 1 : current; epoch <= current; epoch++) {
             sweepers.computeIfAbsent(
                             epoch,

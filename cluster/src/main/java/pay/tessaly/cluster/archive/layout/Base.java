@@ -1,6 +1,7 @@
 package pay.tessaly.cluster.archive.layout;
 
 import java.util.List;
+import java.util.OptionalLong;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -16,8 +17,9 @@ import pay.tessaly.cluster.store.LogPosition;
  *
  * @param lineage ends at the last entry that the image has
  * @param tail the history from the end of the segments below to where it ended at that entry
+ * @param evictedUpTo how much of the history its leader had evicted, and so read back from two stores. Since V0_8
  */
-public record Base(Lineage lineage, Pieces image, Segment tail) implements Encodable {
+public record Base(Lineage lineage, Pieces image, Segment tail, OptionalLong evictedUpTo) implements Encodable {
     /** @param log the shard's later entries are in this object and the ones after it. At least one of them is stored before the base */
     public record Name(int shard, long entry, LogObject.Name log) implements Encodable {
         public String in(Names.Epoch epoch) {
@@ -53,14 +55,19 @@ public record Base(Lineage lineage, Pieces image, Segment tail) implements Encod
 
     @Override
     public void write(Encoder out) {
-        lineage.write(FeatureLevel.V0_5.writeMark(out));
+        lineage.write((evictedUpTo.isPresent() ? FeatureLevel.V0_8 : FeatureLevel.V0_5).writeMark(out));
         image.write(out.number(image.size()));
         tail.write(out);
+        evictedUpTo.ifPresent(out::number);
     }
 
     /** @throws MalformedException also if a later release wrote it */
     public static Base read(Decoder in) {
-        FeatureLevel.readMark(in);
-        return new Base(Lineage.read(in), Pieces.restOf(in.nested()), Segment.read(in));
+        boolean hasEvicted = FeatureLevel.readMark(in).atLeast(FeatureLevel.V0_8);
+        return new Base(
+                Lineage.read(in),
+                Pieces.restOf(in.nested()),
+                Segment.read(in),
+                hasEvicted ? OptionalLong.of(in.number()) : OptionalLong.empty());
     }
 }

@@ -3,6 +3,7 @@ package pay.tessaly.cluster.archive.layout;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -59,6 +60,19 @@ public record Segment(long from, byte[] records) implements Encodable {
         return first.exceptionally(_ -> Optional.empty())
                 .thenCompose(found -> found.isPresent() ? first : second.get())
                 .thenCompose(found -> found.isPresent() ? CompletableFuture.completedFuture(found) : first);
+    }
+
+    /** The same for any number of places, which are asked in turn. */
+    public static <P, T> CompletableFuture<Optional<T>> firstCopy(
+            List<P> places, Function<P, CompletableFuture<Optional<T>>> reading) {
+        if (places.isEmpty()) {
+            return CompletableFuture.completedFuture(Optional.empty());
+        }
+        CompletableFuture<Optional<T>> found = reading.apply(places.getFirst());
+        for (P next : places.subList(1, places.size())) {
+            found = eitherCopy(found, () -> reading.apply(next));
+        }
+        return found;
     }
 
     /** A restored cluster's first segment has no records. It stands for its {@link Names#predecessor}'s, as far as its name says. */

@@ -113,6 +113,7 @@ public final class ArchiveGate implements Gate {
             bookmarks.removeIf(
                     asked -> nowMs - asked.sinceMs > Uplink.BEHIND_MS, asked -> asked.reply.accept(READ_REFUSED));
             link.faults.put(shard, current == null ? "" : current.fault());
+            link.spareFaults.put(shard, current == null ? "" : current.spareFault());
             link.progress.put(
                     shard,
                     new Uplink.Progress(

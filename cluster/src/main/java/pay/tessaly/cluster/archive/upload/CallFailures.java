@@ -9,18 +9,21 @@ import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** What has gone wrong with one node's calls to the store. Any reactor may use it. */
+/** What has gone wrong with one node's calls to one store. Any reactor may use it. */
 final class CallFailures {
     private static final Logger LOG = LoggerFactory.getLogger(CallFailures.class);
     private static final long SHOWN_MS = 10_000;
 
+    private final String store;
     private final LongSupplier nowMs;
     private final SequencedMap<Object, String> lasting = new LinkedHashMap<>();
     private final Set<Object> holdingCutsUp = new HashSet<>();
     private String last = "";
     private long shownUntilMs = Long.MIN_VALUE;
 
-    CallFailures(LongSupplier nowMs) {
+    /** @param store what the log calls it */
+    CallFailures(String store, LongSupplier nowMs) {
+        this.store = store;
         this.nowMs = nowMs;
     }
 
@@ -36,7 +39,7 @@ final class CallFailures {
     /** This call keeps failing, though others may succeed. */
     synchronized void noteLasting(Object call, String why, boolean mayHoldCutsUp) {
         if (lasting.isEmpty()) {
-            LOG.warn("a call to the archive's store keeps failing: {}", why);
+            LOG.warn("a call to {} keeps failing: {}", store, why);
         }
         lasting.put(call, why);
         if (mayHoldCutsUp) {

@@ -5,9 +5,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.cluster.archive.layout.Ancestry;
 import pay.tessaly.cluster.archive.layout.Segment;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.store.ShardFiles;
@@ -25,13 +27,13 @@ final class HistoryScrub {
     private final Uplink uplink;
     private final Term term;
     private final StoreCalls calls;
-    private final String folder;
+    private final boolean isOfSpare;
     private final Loop loop;
     private final ArrayDeque<Segment.Name> gaps = new ArrayDeque<>();
     private final SequencedSet<Segment.Name> unread = new LinkedHashSet<>();
     private List<Segment.Name> lost = List.of();
     private List<Segment.Name> lostInRound = new ArrayList<>();
-    private Function<Segment.Name, String> objects;
+    private Function<Segment.Name, String> objects = _ -> "";
     private long dueMs;
     private boolean isFilling;
     private long unfilledBytes;
@@ -40,18 +42,17 @@ final class HistoryScrub {
     private long turn;
 
     static HistoryScrub ofSegments(Uplink uplink, Term term, StoreCalls calls) {
-        return new HistoryScrub(uplink, term, calls, uplink.names().history(term.shard()), false);
+        return new HistoryScrub(uplink, term, calls, false);
     }
 
     /** Their store may be new, so the first round comes at once, and only fills the gaps. */
     static HistoryScrub ofSecondCopies(Uplink uplink, Term term, StoreCalls calls) {
-        return new HistoryScrub(uplink, term, calls, uplink.names().spares(term.shard()), true);
+        return new HistoryScrub(uplink, term, calls, true);
     }
 
-    private HistoryScrub(Uplink uplink, Term term, StoreCalls calls, String folder, boolean isFilling) {
-        this.isFilling = isFilling;
-        this.folder = folder;
-        objects = name -> name.under(folder);
+    private HistoryScrub(Uplink uplink, Term term, StoreCalls calls, boolean isOfSpare) {
+        this.isOfSpare = isOfSpare;
+        isFilling = isOfSpare;
         this.uplink = uplink;
         this.term = term;
         this.calls = calls;
@@ -64,11 +65,21 @@ final class HistoryScrub {
     void tick(long storedUpTo) {
         if (loop.nowMs() >= dueMs) {
             dueMs = Long.MAX_VALUE;
-            StoredHistory.list(calls, uplink.names(), folder, term.shard(), stored -> {
+            Ancestry ancestry = Ancestry.of(term.reactor().view().newest());
+            Consumer<StoredHistory> then = stored -> {
                 objects = stored::objectOf;
                 begin(stored.segments(), storedUpTo);
-            });
+            };
+            if (isOfSpare) {
+                StoredHistory.listSecondCopies(calls, ancestry, term.shard(), this::isOutlined, then);
+            } else {
+                StoredHistory.listSegments(calls, ancestry, term.shard(), then);
+            }
         }
+    }
+
+    private boolean isOutlined(Segment.Name name) {
+        return term.store().cold().endOfOutline(name.from()) == name.to();
     }
 
     private void begin(List<Segment.Name> listed, long storedUpTo) {

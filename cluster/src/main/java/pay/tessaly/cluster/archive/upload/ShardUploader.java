@@ -1,11 +1,13 @@
 package pay.tessaly.cluster.archive.upload;
 
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.archive.layout.Base;
 import pay.tessaly.cluster.archive.layout.LogObject;
@@ -98,7 +100,7 @@ public final class ShardUploader implements Uploader {
     private long nextBaseMs;
     private boolean busy;
     private @Nullable HistoryScrub spareScrub;
-    private Tiering.@Nullable Store spares;
+    private @Nullable String spares;
     private String unreadable = "";
     private String misfit = "";
 
@@ -163,13 +165,12 @@ public final class ShardUploader implements Uploader {
     /** This also makes the second copies of what was evicted under another archive, or by release 0.5. */
     private void scrubSpares() {
         long evictedUpTo = term.store().cold().evictedEnd();
-        Tiering.Store store = evictedUpTo == ShardFiles.START
-                ? null
-                : Tiering.spareStore(term.reactor().view().newest());
-        if (store != null && !store.equals(spares)) {
-            spares = store;
+        Placement placement = term.reactor().view().newest();
+        String url = evictedUpTo == ShardFiles.START ? null : Tiering.spareStore(placement);
+        if (url != null && !url.equals(spares)) {
+            spares = url;
             StoreCalls there =
-                    uplink.callsTo(store.url(), false, loop, () -> term.isOn().getAsBoolean() && store.equals(spares));
+                    uplink.callsToSpare(url, placement, loop, () -> term.isOn().getAsBoolean() && url.equals(spares));
             spareScrub = HistoryScrub.ofSecondCopies(uplink, term, there);
         }
         if (spareScrub != null) {
@@ -217,6 +218,9 @@ public final class ShardUploader implements Uploader {
     private void uploadBase() {
         Snapshot snapshot = term.store().snapshot(term.machine());
         Lineage lineage = term.store().log().lineage();
+        OptionalLong evicted = term.reactor().view().newest().featureLevel().atLeast(FeatureLevel.V0_8)
+                ? OptionalLong.of(term.store().cold().evictedEnd())
+                : OptionalLong.empty();
         LogObject.Name log = uplink.log.next();
         Base.Name name = new Base.Name(shard, snapshot.applied().index(), log);
         Chain continued = chain == null ? new Chain(name.entry()) : chain;
@@ -228,7 +232,7 @@ public final class ShardUploader implements Uploader {
         readHistory(
                 snapshot.historyEnd(),
                 tail -> offReactor(
-                        () -> Pieces.of(new Base(lineage, snapshot.pieces(), tail))
+                        () -> Pieces.of(new Base(lineage, snapshot.pieces(), tail, evicted))
                                 .toBytes(),
                         content -> isFounded.thenRun(() -> loop.execute(() ->
                                 calls.put(name.in(uplink.epoch()), content, () -> onBase(continued, name, madeMs))))));
@@ -308,7 +312,12 @@ public final class ShardUploader implements Uploader {
         if (!unreadable.isEmpty()) {
             return "evicted history can't be copied: " + unreadable;
         }
-        return scrub.fault().isEmpty() && spareScrub != null ? spareScrub.fault() : scrub.fault();
+        return scrub.fault();
+    }
+
+    @Override
+    public String spareFault() {
+        return spareScrub == null ? "" : spareScrub.fault();
     }
 
     @Override

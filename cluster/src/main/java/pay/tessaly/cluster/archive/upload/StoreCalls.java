@@ -35,19 +35,15 @@ public final class StoreCalls {
     private final ArchiveLease lease;
     private final SpareCopy spare;
     private final CallFailures failures;
-    private final boolean isArchive;
 
-    /** @param isArchive false for the calls that keep second copies of evicted history */
     StoreCalls(
             Loop loop,
             ObjectStore store,
-            boolean isArchive,
             BooleanSupplier wanted,
             ArchiveLease lease,
             SpareCopy spare,
             CallFailures failures) {
         this.spare = spare;
-        this.isArchive = isArchive;
         this.loop = loop;
         this.store = store;
         this.wanted = wanted;
@@ -134,7 +130,7 @@ public final class StoreCalls {
         private int sends;
         private int unanswered;
         private boolean keepsFailing;
-        private boolean mayHoldCutsUp = isArchive;
+        private boolean mayHoldCutsUp = true;
 
         Call(Supplier<CompletableFuture<T>> request, int bytes, Consumer<T> then) {
             this.request = request;

@@ -54,11 +54,14 @@ public final class Uplink {
     /** By shard: see {@link Uploader#fault}. */
     final Map<Integer, String> faults = new ConcurrentHashMap<>();
 
+    final Map<Integer, String> spareFaults = new ConcurrentHashMap<>();
+
     private final Reactor first;
     private final Function<String, ObjectStore> stores;
     private final Names names;
     private final Names.Epoch epoch;
     private final CallFailures failures;
+    private final CallFailures spareFailures;
     private final LogWatch watch;
     private final AtomicInteger losses = new AtomicInteger();
     private final SpareCopy spare = new SpareCopy();
@@ -71,7 +74,8 @@ public final class Uplink {
     Uplink(Host host, Reactor first, ArchiveSetting setting, long run) {
         this.first = first;
         this.setting = setting;
-        failures = new CallFailures(first.loop()::nowMs);
+        failures = new CallFailures("the archive's store", first.loop()::nowMs);
+        spareFailures = new CallFailures("the spare store", first.loop()::nowMs);
         stores = host.archives();
         worker = host.workers().get();
         names = new Names(setting.clusterId());
@@ -172,12 +176,15 @@ public final class Uplink {
 
     /** Calls from one loop, which end when they are no longer wanted or the archive is turned off. */
     public StoreCalls calls(Loop loop, BooleanSupplier wanted) {
-        return callsTo(setting.url(), true, loop, wanted);
+        return callsTo(stores.apply(setting.url()), failures, loop, wanted);
     }
 
-    StoreCalls callsTo(String url, boolean isArchive, Loop loop, BooleanSupplier wanted) {
-        return new StoreCalls(
-                loop, stores.apply(url), isArchive, () -> !closed && wanted.getAsBoolean(), lease, spare, failures);
+    StoreCalls callsToSpare(String url, Placement placement, Loop loop, BooleanSupplier wanted) {
+        return callsTo(MountedSpare.at(url, stores, placement), spareFailures, loop, wanted);
+    }
+
+    private StoreCalls callsTo(ObjectStore store, CallFailures noted, Loop loop, BooleanSupplier wanted) {
+        return new StoreCalls(loop, store, () -> !closed && wanted.getAsBoolean(), lease, spare, noted);
     }
 
     /** Whether the store's trouble explains that the last cut is this old. Trouble that only this node has stops no other's uploads. */
@@ -195,11 +202,21 @@ public final class Uplink {
         return isStuck(nowMs) ? failures.recent().orElse("the archive's store is slow, or doesn't answer") : "";
     }
 
-    /** Its {@link #problem}, a call that keeps failing, or what the store lacks of a shard that this node leads. */
+    /**
+     * Its {@link #problem}, a call that keeps failing, or what a store lacks of a shard that this node leads. Any complaint keeps a new
+     * archive from coming on, and nothing protects the cluster until it has. So the spare store's troubles are told only after that.
+     */
     public String complaint(long nowMs) {
-        return Stream.concat(
-                        Stream.of(problem(nowMs), failures.lasting()),
-                        progress.keySet().stream().map(shard -> faults.getOrDefault(shard, "")))
+        String own = firstOf(Stream.of(problem(nowMs), failures.lasting()), faults);
+        if (!own.isEmpty() || setting.stage() == ArchiveSetting.Stage.COPYING) {
+            return own;
+        }
+        String ofSpare = firstOf(Stream.of(spareFailures.lasting()), spareFaults);
+        return ofSpare.isEmpty() ? "" : "in the spare store, which no payment waits for: " + ofSpare;
+    }
+
+    private String firstOf(Stream<String> texts, Map<Integer, String> byShard) {
+        return Stream.concat(texts, progress.keySet().stream().map(shard -> byShard.getOrDefault(shard, "")))
                 .filter(text -> !text.isEmpty())
                 .findFirst()
                 .orElse("");

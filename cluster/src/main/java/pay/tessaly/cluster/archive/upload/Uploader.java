@@ -24,4 +24,9 @@ sealed interface Uploader permits ShardUploader, PlacementUploader {
     default String fault() {
         return "";
     }
+
+    /** The same for the second copies of evicted history. */
+    default String spareFault() {
+        return "";
+    }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.base.Decoder;
@@ -50,7 +51,10 @@ class LayoutTest {
     void objectsReadBack() {
         var position = new LogPosition(3, 40);
         var base = new Base(
-                new Lineage(List.of(), position), Pieces.of(new byte[] {1}), new Segment(20, new byte[] {2, 3}));
+                new Lineage(List.of(), position),
+                Pieces.of(new byte[] {1}),
+                new Segment(20, new byte[] {2, 3}),
+                OptionalLong.of(20));
         var log = new LogObject(
                 1_800_000_000_000L,
                 9,

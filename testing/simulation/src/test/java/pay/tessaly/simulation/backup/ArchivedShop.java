@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import pay.tessaly.cluster.archive.layout.Names;
 import pay.tessaly.cluster.route.Message;
 import pay.tessaly.simulation.restore.ArchiveOperator;
 import pay.tessaly.simulation.script.Candidacies;
@@ -23,12 +24,29 @@ abstract class ArchivedShop {
     static final String ORDER = """
     {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "a", "amount": 1}]}""";
 
-    final Shop shop = new Shop();
-    final World world = shop.world;
-    final Timeline time = world.time();
-    final MemoryStore store = world.store();
-    final ArchiveOperator operator = new ArchiveOperator(world);
+    final Shop shop;
+    final World world;
+    final Timeline time;
+    final MemoryStore store;
+    final ArchiveOperator operator;
     private int sales;
+
+    ArchivedShop() {
+        this(new Shop());
+    }
+
+    ArchivedShop(Shop shop) {
+        this.shop = shop;
+        world = shop.world;
+        time = world.time();
+        store = world.store();
+        operator = new ArchiveOperator(world);
+    }
+
+    /** That of the running cluster, in a store. */
+    String ownFolder() {
+        return new Names(world.placement().orElseThrow().clusterId()).root();
+    }
 
     void sell(int count) {
         IntStream.range(0, count).forEach(_ -> shop.sell("c" + sales++, "a"));

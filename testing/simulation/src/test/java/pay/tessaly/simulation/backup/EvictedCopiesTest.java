@@ -166,7 +166,7 @@ class EvictedCopiesTest extends ArchivedShop {
     }
 
     @Test
-    void aTakeOverMakesNewSecondCopiesAndWarnsOnlyOfARealLoss() {
+    void aTakeOverKeepsTheSecondCopiesAndWarnsOnlyOfARealLoss() {
         String warning = "log: {} is missing from its store or damaged, so it is written";
         evict(NEAR_STORE);
         restartAll();
@@ -178,13 +178,18 @@ class EvictedCopiesTest extends ArchivedShop {
             time.passMs(SCRUBBED_MS);
         });
 
-        assertThat(objectsIn("/spare/1/")).hasSizeGreaterThan(inherited.size());
+        assertThat(objectsIn("/spare/1/"))
+                .containsAll(inherited)
+                .map(name -> name.substring(name.lastIndexOf('/')))
+                .doesNotHaveDuplicates();
+        assertThat(status().path("problems")).isEmpty();
         assertThat(time.counts()).doesNotContainKey(warning);
 
         objectsIn("/spare/1/").forEach(store.objects()::remove);
         NodeLogs.during(time, () -> time.passMs(SCRUBBED_MS));
 
         assertThat(time.counts()).containsKey(warning);
+        assertThat(objectsIn("/spare/1/")).hasSizeGreaterThanOrEqualTo(inherited.size());
     }
 
     @Test

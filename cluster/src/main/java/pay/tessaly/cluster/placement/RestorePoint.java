@@ -1,4 +1,4 @@
-package pay.tessaly.api;
+package pay.tessaly.cluster.placement;
 
 import java.util.Base64;
 import java.util.HashMap;
@@ -7,11 +7,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encoder;
-import pay.tessaly.cluster.placement.Placement;
-import pay.tessaly.cluster.placement.SettingFamily;
 
 /**
- * Where this cluster's history parted from that of a cluster which it was restored from. It stays in the settings.
+ * Where this cluster's history parted from that of a cluster which it was restored from. It stays in the settings, and says which
+ * cursors still hold, and which of that cluster's stored segments are this one's too.
  *
  * @param historyEnds by shard, how much of the history the two share
  */
@@ -20,7 +19,7 @@ public record RestorePoint(long clusterId, long takenAtMs, Map<Integer, Long> hi
             new SettingFamily<>("restore-point/", (_, text) -> parse(text), RestorePoint::text);
 
     /** Oldest first. */
-    static List<RestorePoint> allIn(Placement placement) {
+    public static List<RestorePoint> allIn(Placement placement) {
         return List.copyOf(IN_ORDER.allIn(placement).values());
     }
 
