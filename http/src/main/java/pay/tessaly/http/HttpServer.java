@@ -65,6 +65,15 @@ public final class HttpServer implements AutoCloseable {
         return startWithLimits(group, address, tls, handlerForLoop, ServerLimits.standard(group, bodyBytesMax));
     }
 
+    /** For a simulated gateway: see {@link ServerLimits#roomy}. */
+    public static HttpServer startRoomy(
+            EventLoopGroup group,
+            SocketAddress address,
+            @Nullable SslContext tls,
+            Function<EventLoop, Handler> handlerForLoop) {
+        return startWithLimits(group, address, tls, handlerForLoop, ServerLimits.roomy(group, _ -> BODY_BYTES_MAX));
+    }
+
     /** In plain text, and without HTTP/2. */
     public static HttpServer startHttp1(
             EventLoopGroup group, SocketAddress address, Function<EventLoop, Handler> handlerForLoop) {

@@ -30,13 +30,20 @@ record ServerLimits(
      * for which an answer may be held.
      */
     static ServerLimits standard(EventLoopGroup group, ToIntFunction<String> bodyBytesMax) {
-        long loops = StreamSupport.stream(group.spliterator(), false).count();
-        return new ServerLimits(
-                32_768,
-                (int) Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 4 / loops),
-                30_000,
-                120_000,
-                bodyBytesMax);
+        return holding(Math.min(128 << 20, Runtime.getRuntime().maxMemory() / 4 / loopsOf(group)), bodyBytesMax);
+    }
+
+    /** For a server that stands in for a gateway. A slow one holds every call that a cluster has open, so those get half of the heap. */
+    static ServerLimits roomy(EventLoopGroup group, ToIntFunction<String> bodyBytesMax) {
+        return holding(Math.min(1 << 30, Runtime.getRuntime().maxMemory() / 2 / loopsOf(group)), bodyBytesMax);
+    }
+
+    private static ServerLimits holding(long bytesPerLoop, ToIntFunction<String> bodyBytesMax) {
+        return new ServerLimits(32_768, (int) bytesPerLoop, 30_000, 120_000, bodyBytesMax);
+    }
+
+    private static long loopsOf(EventLoopGroup group) {
+        return StreamSupport.stream(group.spliterator(), false).count();
     }
 
     int bodyLimit(String target) {

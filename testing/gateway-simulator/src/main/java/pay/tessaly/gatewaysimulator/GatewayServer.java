@@ -75,7 +75,7 @@ public final class GatewayServer implements AutoCloseable {
         try {
             server = http1
                     ? HttpServer.startHttp1(loops, address, handlers)
-                    : HttpServer.start(loops, address, tls, handlers);
+                    : HttpServer.startRoomy(loops, address, tls, handlers);
         } catch (UncheckedIOException e) {
             stopLoops();
             throw e;
