@@ -249,7 +249,10 @@ final class RollbackCheck {
 
     /** @param cursors one for each gateway, in the roster's order */
     void report(List<FeedCursor> cursors, IntFunction<String> gatewayNames) {
-        if (!continuity.isAssured() && !cursors.isEmpty()) {
+        if (!continuity.isAssured() && expectsLostRows.getAsBoolean()) {
+            // A peer's word can raise the doubt after this leader has started, and no row would be checked for it.
+            continuity.onCompared(List.of());
+        } else if (!continuity.isAssured() && !cursors.isEmpty()) {
             continuity.onCompared(cursors.stream()
                     .map(cursor -> new Continuity.Match(
                             gatewayNames.apply(cursor.gateway), Math.max(cursor.completeMs, cursor.checkedMs)))
