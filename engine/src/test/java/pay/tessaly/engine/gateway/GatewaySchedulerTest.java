@@ -31,13 +31,17 @@ import pay.tessaly.engine.metrics.Meters;
 import pay.tessaly.engine.trace.SpanLog;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
+import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.SpoiledKeys;
 
 class GatewaySchedulerTest {
     private static final BudgetLease UNDECLARED = BudgetLease.declared(0, 0, 0, 1);
+
+    private final List<Encodable> proposed = new ArrayList<>();
 
     private final class TestLeader implements Leader, Gate {
         @Override
@@ -66,7 +70,9 @@ class GatewaySchedulerTest {
         }
 
         @Override
-        public void propose(Encodable command) {}
+        public void propose(Encodable command) {
+            proposed.add(command);
+        }
 
         @Override
         public boolean holdsLeaseForNewWork() {
@@ -267,6 +273,30 @@ class GatewaySchedulerTest {
         }
         start(OperationRef.Kind.CAPTURE, "another");
         assertThat(waitsMs).hasSize(1001).filteredOn(ms -> ms != 5000).containsExactly(30_000L);
+    }
+
+    @Test
+    void theCapturesOfAnInheritedBacklogAreSavedCheckoutByCheckout() {
+        int checkouts = 600;
+        startCalls(List.of((_, _, _) -> {}));
+        List<OperationRef> refs = new ArrayList<>();
+        for (int i = 0; i < checkouts; i++) {
+            for (String seller : List.of("a", "b", "c", "d")) {
+                var ref = new OperationRef(OperationRef.Kind.CAPTURE, "old" + i, seller, 1);
+                requireNonNull(dispatcher)
+                        .inherit(new GatewayCall(ref, GatewayNumber.BY_HASH, 0, 5, "USD", "op_0", GatewayCall.PLAIN));
+                refs.add(ref);
+            }
+        }
+
+        refs.removeLast();
+        refs.forEach(ref -> requireNonNull(dispatcher).gather(new Outcome(ref, Outcome.Result.SUCCEEDED, "op_1")));
+        assertThat(proposed).hasSize(checkouts - 1).allMatch(each -> ((CheckoutCommand.Captured) each).count() == 4);
+
+        loop.runTimers();
+        assertThat(proposed)
+                .as("a straggler holds its siblings up only for a while")
+                .hasSize(checkouts);
     }
 
     @Test

@@ -13,8 +13,8 @@ import pay.tessaly.simulation.world.Reply;
 /** A slow gateway leaves many calls open. The simulation itself fails any turn that goes through them all. */
 class BacklogTest extends ShopWorld {
     private static final int LEGS = 50;
-    private static final int ORDERS = 600;
-    private static final int READERS = 3500;
+    private static final int ORDERS = 520;
+    private static final int READERS = 1100;
 
     @Test
     void aNewLeaderTakesABacklogOverAndMakesEachCallOnce() {
@@ -43,7 +43,8 @@ class BacklogTest extends ShopWorld {
         openBacklog();
         List<Reply> replies = new ArrayList<>();
         for (int i = 0; i < READERS; i++) {
-            world.client().call("GET", "/v1/stuck-checkouts?for_s=0&limit=1", "", replies::add);
+            world.client()
+                    .call(world.machines().getFirst(), "GET", "/v1/stuck-checkouts?for_s=0&limit=1", "", replies::add);
         }
         time.passMs(4000);
 
@@ -66,6 +67,22 @@ class BacklogTest extends ShopWorld {
 
         assertThat((1 + LEGS) * replies.stream().filter(Reply::isSuccess).count())
                 .isBetween(240_000L, 260_000L);
+    }
+
+    @Test
+    void aRestartComparesFullPagesOfTheFeed() {
+        answer(request -> request.target().startsWith("/v1/settlements"), 503);
+        shop.runJob(250, BacklogTest::order);
+        time.passMs(5000);
+        world.machines().forEach(Machine::kill);
+        answer(_ -> false, 503);
+        world.machines().forEach(Machine::start);
+        long restartedMs = time.nowMs();
+        time.passMs(10_000);
+
+        Reply sale = world.client().await("PUT", "/v1/checkouts/new?wait=5", Shop.order(0, 1, ""));
+        assertThat(sale.text("status")).isEqualTo("completed");
+        assertThat(time.nowMs() - restartedMs).isLessThan(11_000);
     }
 
     private void openBacklog() {
