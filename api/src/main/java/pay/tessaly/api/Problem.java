@@ -175,7 +175,7 @@ public final class Problem extends RuntimeException {
             case NOT_SHOWN ->
                 conflict(
                         "not_shown",
-                        "the gateway doesn't show this, but promises no bounds; have an operator look before it is made anew");
+                        "the gateway doesn't show this, but promises no bounds or may have forgotten its keys; have an operator look before it is made anew");
             case PARTS_UNKNOWN ->
                 conflict(
                         "parts_unknown",

@@ -58,7 +58,7 @@ public record PayoutOpening(GatewayLinks links, Function<Reactor, Gateways> gate
             if (ref == null || !PayoutGate.LISTED_KINDS.contains(ref.kind())) {
                 throw body.invalid(
                         "references[" + refs.size() + ']',
-                        "must be that of a payout or refund of this cluster, as in " + references.cluster()
+                        "must be that of a payout, refund or capture of this cluster, as in " + references.cluster()
                                 + ":p:SELLER:ID:1");
             }
             refs.add(ref);
@@ -89,8 +89,9 @@ public record PayoutOpening(GatewayLinks links, Function<Reactor, Gateways> gate
 
     private static void book(
             Exchange exchange, OperationRef ref, GatewayOperation shown, Set<OperationRef> booked, Runnable done) {
-        // A reversal's checkout was never sold, and finds it by itself now that the search shows it.
-        if (shown.traceStatus() == Trace.Status.DECLINED || ref.kind() == OperationRef.Kind.REVERSAL) {
+        // A checkout finds its capture or reversal by itself, now that the search shows it.
+        if (shown.traceStatus() == Trace.Status.DECLINED
+                || !Set.of(OperationRef.Kind.PAYOUT, OperationRef.Kind.REFUND).contains(ref.kind())) {
             done.run();
             return;
         }

@@ -82,7 +82,9 @@ public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rule
             exchange.requireLevel(resent.since());
             exchange.write(shard, resent, then);
         };
-        Runnable ifUntraced = order.needsCard() || hasResumed(exchange) ? onceResumed(exchange, asNew) : asResent;
+        Runnable ifUntraced = hasResumed(exchange)
+                ? onceResumed(exchange, asNew)
+                : order.needsCard() ? () -> refuseUntracedOrder(exchange) : asResent;
         ifUnknownAndAdmitted(
                 exchange,
                 shard,
@@ -334,6 +336,19 @@ public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rule
                     throw Problem.of(Verdict.ofUntraced(
                             gateways.apply(exchange.reactor()).weakestProfile().promisesBounds()));
                 };
+    }
+
+    /**
+     * An order that is made anew can't be told from any other, so it isn't held as a refund is. If the search has missed it, only its old keys
+     * keep it from being charged again.
+     */
+    private void refuseUntracedOrder(Exchange exchange) {
+        Gateways all = gateways.apply(exchange.reactor());
+        boolean keysMayBeGone = RecoveryStage.BACKUP_AT_MS
+                .findIn(exchange.placement())
+                .filter(all::anyMayForgetKeyOf)
+                .isPresent();
+        throw Problem.of(Verdict.ofUntraced(all.weakestProfile().promisesBounds() && !keysMayBeGone));
     }
 
     /** A hold from before release 0.5 names no card, and can't be that of an order which says that it is new. */

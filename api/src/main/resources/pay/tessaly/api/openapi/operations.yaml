@@ -245,7 +245,7 @@ calls:
   POST /v1/restore/pending:
     operationId: bookPendingPayouts
     summary: Book the payouts and refunds that the providers show as pending
-    description: Call it after the resume, once the gateways are named, and at least once. A reference that no gateway shows gets 409 `not_shown`. After the finish, one that the books lack gets 409 `restore_finished`.
+    description: Call it after the resume, once the gateways are named, and at least once. List pending captures too. A reference that no gateway shows gets 409 `not_shown`. After the finish, one that the books lack gets 409 `restore_finished`.
     body: PendingPayouts
     answers: {200: PendingPayoutsBooked}
   POST /v1/restore/payouts:

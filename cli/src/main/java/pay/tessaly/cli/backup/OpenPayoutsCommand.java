@@ -40,7 +40,7 @@ public final class OpenPayoutsCommand extends RemoteCommand implements Callable<
             required = true,
             paramLabel = "FILE",
             description =
-                    "The reference of each payout and refund that the providers show as pending, one a line. It may be empty. Run the command again for each further list.")
+                    "The reference of each payout, refund and capture that the providers show as pending, one a line. It may be empty. Run the command again for each further list.")
     private Path pending;
 
     @Mixin
@@ -57,7 +57,7 @@ public final class OpenPayoutsCommand extends RemoteCommand implements Callable<
         boolean isPaused = remote().get("/v1/intake").path("payouts").asString().equals("paused");
         output.say(
                 answer.asObject().put("booked", booked),
-                "%d of the %d listed payouts and refunds are booked.%s\n%s"
+                "%d of the %d listed operations are booked as payouts or refunds.%s\n%s"
                         .formatted(
                                 booked,
                                 references.size(),
@@ -79,7 +79,7 @@ public final class OpenPayoutsCommand extends RemoteCommand implements Callable<
                 reference -> Optional.ofNullable(own.parse(reference))
                         .filter(ref -> PayoutGate.LISTED_KINDS.contains(ref.kind()))
                         .isPresent(),
-                "of a payout or refund of this cluster, as in " + own.cluster() + ":p:SELLER:ID:1");
+                "of a payout, refund or capture of this cluster, as in " + own.cluster() + ":p:SELLER:ID:1");
     }
 
     /** An empty list is sent too. */

@@ -73,7 +73,7 @@ record RecoverySteps(List<Step> steps) {
                         "Open the payouts",
                         !restore.path("payouts_wait").asBoolean(),
                         "tpay open-payouts --gateways " + gateways + " --pending FILE",
-                        "FILE has the references of each provider's pending payouts and refunds. Put the old keys in TPAY_OLD_GATEWAY_KEYS."));
+                        "FILE has the references of each provider's pending payouts, refunds and captures. Put the old keys in TPAY_OLD_GATEWAY_KEYS."));
         steps.add(new Step(
                 "Finish the restore",
                 false,

@@ -101,7 +101,7 @@ class RecoverCommandTest {
         });
 
         assertThat(sent).anyMatch(body -> body.contains("shop:p:bo:p-1:1"));
-        assertThat(said).contains("1 of the 1 listed payouts and refunds are booked.");
+        assertThat(said).contains("1 of the 1 listed operations are booked as payouts or refunds.");
     }
 
     /** One call is given up after 20 s. */

@@ -35,9 +35,6 @@ import pay.tessaly.money.saga.SpoiledKeys;
 
 /** Makes the gateway calls of one shard, for as long as one replica leads it. */
 public final class CallDispatcher {
-    /** How far the nodes' times of day may differ. It only decides whether a stored error is outwaited. */
-    private static final long CLOCK_SKEW_MS = 3_600_000;
-
     /** Inherited calls are mostly under way already, so they are spread out to let their answers come first. */
     private static final long TAKE_OVER_SPREAD_MS = 1000;
 
@@ -166,7 +163,10 @@ public final class CallDispatcher {
 
     /** Takes on a capture that has just been committed, but may have been sent early. */
     public void resume(GatewayCall call) {
-        gate.start(add(call, CallSafety.Origin.EARLIER_LEADER, mostAgeMs(call.sinceMs())), call.ref(), 0);
+        gate.start(
+                add(call, CallSafety.Origin.EARLIER_LEADER, gateways.of(call).mostAgeMs(call.sinceMs())),
+                call.ref(),
+                0);
     }
 
     /** @param listener gets each checkout whose authorization may have run twice, as its outcome is proposed or its call ends */
@@ -198,14 +198,15 @@ public final class CallDispatcher {
         takeOver(call.since(loop.wallMs()), CallSafety.Origin.ACCOUNTED_FOR);
     }
 
-    /** Whether it is a refund, a payout or a partial reversal whose key is too old to be sent again. */
+    /** Whether it could pay twice, and its key is too old to be sent again. */
     public boolean hasLapsedKey(GatewayCall call) {
-        return longProofs.givesUnguarded(call.ref())
-                && mostAgeMs(call.sinceMs()) >= gateways.of(call).safeWindowMs();
+        GatewayScheduler gateway = gateways.of(call);
+        return gateway.gateway().profile().canPayTwice(call.ref().kind(), longProofs.givesUnguarded(call.ref()))
+                && gateway.mayForgetKeyOf(call.sinceMs());
     }
 
     private void takeOver(GatewayCall call, CallSafety.Origin origin) {
-        InFlightCall inFlightCall = add(call, origin, mostAgeMs(call.sinceMs()));
+        InFlightCall inFlightCall = add(call, origin, gateways.of(call).mostAgeMs(call.sinceMs()));
         briefings.takenOver(inFlightCall, call.ref());
         long fencedMs = leader.earlierLeaseLeftMs();
         long leastMs = Math.max(fencedMs, Priority.of(call.ref().kind()).isTransfer() ? BRIEFING_MS : 1);
@@ -236,10 +237,6 @@ public final class CallDispatcher {
 
     public Briefings briefings() {
         return briefings;
-    }
-
-    private long mostAgeMs(long sinceMs) {
-        return Math.max(0, loop.mostMsSince(sinceMs)) + CLOCK_SKEW_MS;
     }
 
     private InFlightCall add(GatewayCall call, CallSafety.Origin origin, long ageMs) {

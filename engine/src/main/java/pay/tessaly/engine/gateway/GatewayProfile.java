@@ -216,6 +216,15 @@ public record GatewayProfile(
         return !listsCaptures && !oneCapture && !has(Feature.CLOSES_KEYS);
     }
 
+    /**
+     * Whether nothing at the gateway would stop or show a second operation.
+     *
+     * @param givesUnguarded whether the call is a refund, a payout or a partial reversal
+     */
+    boolean canPayTwice(OperationRef.Kind kind, boolean givesUnguarded) {
+        return givesUnguarded || (kind == OperationRef.Kind.CAPTURE && canCaptureTwice());
+    }
+
     /** Whether only the search, which lags, can show this kind of operation. */
     boolean needsSearch(OperationRef.Kind kind) {
         return kind != OperationRef.Kind.CAPTURE || !listsCaptures;

@@ -27,6 +27,9 @@ import pay.tessaly.money.saga.OperationRef;
  * tells that what became of them.
  */
 public final class GatewayScheduler {
+    /** How far the nodes' times of day may differ. */
+    private static final long CLOCK_SKEW_MS = 3_600_000;
+
     private static final Logger LOG = LoggerFactory.getLogger(GatewayScheduler.class);
 
     /** Keys that are forgotten sooner leave no time in which a request can safely be sent. */
@@ -174,6 +177,15 @@ public final class GatewayScheduler {
                 Metric.PENDING_OPERATION_AGE, polled.get(kind.ordinal()).oldestAgeMs(wallMs), Json.name(kind), name));
         readings.add(Metric.AUTHORIZATIONS, authorized, "succeeded", name);
         readings.add(Metric.AUTHORIZATIONS, declined, "declined", name);
+    }
+
+    long mostAgeMs(long sinceWallMs) {
+        return Math.max(0, loop.mostMsSince(sinceWallMs)) + CLOCK_SKEW_MS;
+    }
+
+    /** Whether a key that was first sent at this time of day could be forgotten before a copy that is sent now arrives. */
+    boolean mayForgetKeyOf(long sinceWallMs) {
+        return mostAgeMs(sinceWallMs) >= safeWindowMs();
     }
 
     long safeWindowMs() {

@@ -106,6 +106,10 @@ public final class Gateways {
         return byAttempt;
     }
 
+    public boolean anyMayForgetKeyOf(long sinceWallMs) {
+        return IntStream.range(0, roster().count()).anyMatch(place -> at(place).mayForgetKeyOf(sinceWallMs));
+    }
+
     /** Only what all of them promise. For what a restore has lost, which may be at any. */
     public GatewayProfile weakestProfile() {
         return IntStream.range(0, roster().count())

@@ -10,9 +10,8 @@ import pay.tessaly.money.saga.OperationRef;
  */
 record KeyBounds(
         GatewayProfile profile, OperationRef.Kind kind, boolean givesUnguarded, KeyUse use, long replayWindowMs) {
-    /** Whether nothing at the gateway would stop or show a second operation. */
     boolean canPayTwice() {
-        return givesUnguarded || (kind == OperationRef.Kind.CAPTURE && profile.canCaptureTwice());
+        return profile.canPayTwice(kind, givesUnguarded);
     }
 
     /** Whether the gateway lets a second operation move nothing, however late the first comes. Its next key then needs no bounds. */

@@ -23,7 +23,7 @@ import pay.tessaly.money.saga.Saga;
  * The dispatcher then gets it as one that the lost cluster may have sent, under a key as old as the backup. Until the last
  * stage a payout is still held for one search, and a run's also afterwards, since it has not been compared with the gateway's.
  *
- * <p>The gateway may have forgotten so old a key, and a search can miss a pending operation. So a refund or payout with such a key is
+ * <p>The gateway may have forgotten so old a key, and a search can miss a pending operation. So a call with such a key that could pay twice is
  * held until the {@link PayoutGate} opens. By then all that the lost cluster made is in the feed or on the operator's list.
  */
 final class HeldCalls {

@@ -17,7 +17,7 @@ public final class PayoutGate {
     public static final String PREFIX = "restore";
 
     /** What the operator's list covers. To the provider, a reversal is a refund. */
-    public static final Set<Kind> LISTED_KINDS = Set.of(Kind.PAYOUT, Kind.REFUND, Kind.REVERSAL);
+    public static final Set<Kind> LISTED_KINDS = Set.of(Kind.PAYOUT, Kind.REFUND, Kind.REVERSAL, Kind.CAPTURE);
 
     private static final Setting<Boolean> CLOSED = Intake.PAYOUT_GATE;
     private static final Setting<Long> LISTED_AT = Setting.number("restore-payouts-listed");

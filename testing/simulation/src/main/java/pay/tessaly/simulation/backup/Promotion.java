@@ -128,7 +128,7 @@ public final class Promotion extends RestoreScenario {
         steps.await("can_resume");
         captureLate();
         sell("charged-back", "disputed");
-        expect(put("/v1/checkouts/new", order("new")), "code", "never_made");
+        expect(put("/v1/checkouts/new", order("new")), "code", RestoreSteps.codeOfUntracedOrder(world));
         failedRequests.forEach((path, body) -> expect(put(path, body), "code", "never_made"));
         Violation.unless(put(PENDING, PAYOUT).isSuccess(), "the pending payout wasn't booked");
         steps.require("book", "");

@@ -21,6 +21,7 @@ import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.money.checkout.PaymentAttempts;
+import pay.tessaly.simulation.backup.RestoreSteps;
 import pay.tessaly.simulation.record.Resource;
 import pay.tessaly.simulation.world.CardGateway;
 import pay.tessaly.simulation.world.Reply;
@@ -130,9 +131,7 @@ public final class OtherCards implements Scenario {
             }
             Violation.unless(
                     reply.isSuccess()
-                            || (hasLostHistory
-                                    && reply.text("code")
-                                            .equals(world.gateway().playsProvider() ? "not_shown" : "never_made")),
+                            || (hasLostHistory && reply.text("code").equals(RestoreSteps.codeOfUntracedOrder(world))),
                     "an order failed: %s",
                     reply);
             if (reply.text("code").equals("not_shown")) {

@@ -6,16 +6,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
+import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 
 /** A restore takes longer than the gateway keeps keys, and the search misses what the lost cluster left pending. */
 class ForgottenKeyTest {
     private static final Weather WITH_BANK =
             Weather.parse("{\"async\": 1, \"latency_ms\": {\"p50\": 400000, \"p99\": 400000}}");
+
+    private static final Response NOTHING = new Response(200, Headers.JSON, "{\"operations\": []}".getBytes(UTF_8));
 
     private final Shop shop = Shop.withKeysKeptFor(60_000);
 
@@ -24,9 +28,7 @@ class ForgottenKeyTest {
     }
 
     private void restoreAndResume(String resume) {
-        shop.restore(request -> request.target().matches("/v1/operations\\?.*:r:1")
-                ? new Response(200, Headers.JSON, "{\"operations\": []}".getBytes(UTF_8))
-                : null);
+        shop.restore(request -> request.target().matches("/v1/operations\\?.*:r:1") ? NOTHING : null);
         shop.steps.promote();
         shop.world.time().passMs(70_000);
         shop.steps.resumeSales(resume);
@@ -71,6 +73,45 @@ class ForgottenKeyTest {
         sellFor(40);
 
         assertThat(shop.made(OperationType.REFUND)).hasSize(1);
+    }
+
+    @Test
+    void anOrderThatTheSearchMissesIsNotCalledUnmade() {
+        shop.backUp();
+        shop.sell("c", "a");
+        shop.restore(request -> request.target().matches("/v1/operations\\?.*:c:.*") ? NOTHING : null);
+        shop.steps.promote();
+        shop.steps.await("can_resume");
+
+        assertThat(shop.order("c", "", "a").text("code")).isEqualTo("not_shown");
+    }
+
+    @Test
+    void aCaptureThatOnlyTheSearchCouldShowWaitsOnlyUntilThePayoutsAreOpened() {
+        Machine first = shop.world.machines().getFirst();
+        first.declare(new GatewayProfile(30_000, 2000, false, true));
+        first.kill();
+        first.start();
+        shop.world.time().passMs(20_000);
+        shop.order("c", Shop.MANUAL, "a");
+        shop.backUp();
+        restoreAndResume("{}");
+        shop.post("c/confirm");
+        shop.post("c/capture");
+        sellFor(10);
+        assertThat(capturesOfC()).isZero();
+
+        shop.steps.openPayouts();
+        sellFor(15);
+
+        assertThat(shop.post("c/capture").text("status")).isEqualTo("completed");
+        assertThat(capturesOfC()).isOne();
+    }
+
+    private long capturesOfC() {
+        return shop.made(OperationType.CAPTURE).stream()
+                .filter(each -> "c".equals(each.checkout()))
+                .count();
     }
 
     @Test
