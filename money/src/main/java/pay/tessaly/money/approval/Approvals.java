@@ -36,6 +36,7 @@ public final class Approvals implements Part {
     public static final int MAX_OPEN_OF_A_KEY = 100;
 
     private static final String WITHDRAWN = "withdrawn ";
+    private static final String OLD_ERA = "old_era ";
 
     private final ShardHistory history;
     private final Spending spending;
@@ -143,7 +144,13 @@ public final class Approvals implements Part {
         String id = hasPermits() && other != null && other.request().hasTextOf(request)
                 ? other.request().id()
                 : request.id();
-        if (find(id) == null) {
+        Approval found = find(id);
+        if (found != null && other == null && failedInAnotherEra(found, request)) {
+            Verdict saved = askAgain(found, request, claim.requester(), nowMs, effects);
+            if (saved != Verdict.OK) {
+                return saved;
+            }
+        } else if (found == null) {
             if (other != null) {
                 return Verdict.OTHER_AWAITS_APPROVAL;
             }
@@ -158,6 +165,13 @@ public final class Approvals implements Part {
         }
         Approval needed = requireNonNull(find(id));
         return Reply.of(out -> needed.write(out.flag(true)));
+    }
+
+    /** Reopened as it was saved, it would fail for its era in every round. */
+    private boolean failedInAnotherEra(Approval found, SavedRequest request) {
+        return hasPermits()
+                && found.error().startsWith(OLD_ERA)
+                && !found.request().era().equals(request.era());
     }
 
     /** Null if the request is within the allowance, and has been counted. */
@@ -224,11 +238,12 @@ public final class Approvals implements Part {
             case FAILED, REJECTED, EXPIRED ->
                 openAt(found.request()) != null
                         ? Verdict.OTHER_AWAITS_APPROVAL
-                        : ask(
-                                Approval.asked(
-                                        found.request(), found.cause(), by, Math.max(nowMs, found.changedAtMs() + 1)),
-                                effects);
+                        : askAgain(found, found.request(), by, nowMs, effects);
         };
+    }
+
+    private Verdict askAgain(Approval ended, SavedRequest request, Requester by, long nowMs, Effects effects) {
+        return ask(Approval.asked(request, ended.cause(), by, Math.max(nowMs, ended.changedAtMs() + 1)), effects);
     }
 
     private Verdict aim(String id, Making.Target target) {

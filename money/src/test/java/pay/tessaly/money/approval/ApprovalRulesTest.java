@@ -119,6 +119,25 @@ class ApprovalRulesTest {
     }
 
     @Test
+    void oneThatFailedForItsEraIsAskedAgainInTheNewOne() {
+        approvals.upgrade(FeatureLevel.V0_8);
+        assertThat(isAllowed("a", 1001)).isFalse();
+        String id = request("a", 1001).id();
+        apply(new ApprovalCommand.Approve(id, Requester.of("bob", "")));
+        apply(new ApprovalCommand.GiveUp(id, "old_era name the era"));
+        apply(new ApprovalCommand.Finish(id, "old_era name the era"));
+        assertThat(isAllowed("a", 1001)).isFalse();
+        assertThat(Approval.read(Desk.open(approvals.show(id))).status()).isEqualTo(Approval.Status.FAILED);
+
+        var inNewEra = new SavedRequest("PUT /x/{id}", "/x/a", "", "new", "USD", 1001, 0);
+        apply(new ApprovalCommand.Claim(inNewEra, ANN, 1000, 1000, 0));
+
+        assertThat(Approval.read(Desk.open(approvals.show(id))))
+                .extracting(Approval::status, Approval::request)
+                .containsExactly(Approval.Status.AWAITING_APPROVAL, inNewEra);
+    }
+
+    @Test
     void aStepOfAnEarlierRoundDoesNothing() {
         approvals.upgrade(FeatureLevel.V0_8);
         assertThat(isAllowed("a", 1001)).isFalse();
