@@ -3,7 +3,7 @@
 ## The problem
 
 `reconcile` exited 0 for periods that the connector's log hadn't read whole, [after a late listing](bugs/quiet-cluster-misses-late-dispute.md)
-and [after a wrong date](bugs/stray-date-blinds-stripe-feed.md). The numbers here are counted from the code, and only the chosen designs were built.
+and [after a wrong date](bugs/stray-date-blinds-stripe-feed.md). Apart from the times of `reconcile`, the numbers here are counted from the code, and only the chosen designs were built.
 
 ## Late rows
 
@@ -16,7 +16,8 @@ and [after a wrong date](bugs/stray-date-blinds-stripe-feed.md). The numbers her
 
 A recheck lists all since the second sweep's position, which is 90 to 120 s in a busy account, and at least the newest 90 rows. That is one
 request in a quiet account, and about 30 pages at Stripe's standard 25 sales a second. At 2,000 a second it is about 2,400 pages, which
-we didn't time. `reconcile` takes about two seconds longer, since the watermark must then pass the recheck's end.
+we didn't time. `reconcile` takes longer, since the watermark must then pass the recheck's end. On a quiet cluster of three nodes
+that shared three CPUs, four runs took 4.9 to 6.3 s and 6 or 7 requests. With 0.7.0 they took 3.3 to 4.9 s and 3 or 4.
 
 Two changes book such a row with nobody asking. An event sets the sweeps going, as a sale does. And the first reader's request after a quiet
 time covers all of that time, which has no known rows and so still fits one page.
