@@ -52,6 +52,7 @@ Three two-core nodes with default heaps, at the cap, with captures pending for 3
 | Load | Faults | Result |
 | --- | --- | --- |
 | 6,438 of the largest orders, with a synchronous archive | A restart, a wiped disk, a backup, and a crash of all | Ready after 13, 25 and 10 s. All of 300 sampled ended within 35 s of the load. `verify` and `reconcile` passed |
+| The same on one checkout shard, whose image is 230 MB | A restart, a backup, a split, and a crash of all | Ready after 28 and 10 s, with no full collection. All sampled ended within 31 s. Both checks passed |
 | 185,000 orders of four legs, with 659,000 calls. The cap on calls came first | A restart, and a crash of all | A node held 204 MB. All sampled ended within 58 s. Both checks passed |
 | A folder of 0.7.0 with 16,798 of the largest orders | An upgrade, and a wiped disk | Ready after 7 s each. A node held 709 MB, and refused new orders |
 
