@@ -2,6 +2,7 @@ package pay.tessaly.simulation.finance;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -36,6 +37,8 @@ public final class LimitedClerks implements Scenario {
 
     /** By the id of each request that was made at once, or that needed this approval. */
     private final Map<String, String> approvals = new TreeMap<>();
+
+    private final Set<String> rejected = new HashSet<>();
 
     private final Map<String, Integer> askedBy = new TreeMap<>();
     private int asked;
@@ -108,6 +111,9 @@ public final class LimitedClerks implements Scenario {
         }
         String other = clerk.equals("cy") ? "admin" : clerk.equals("ann") ? "bob" : "ann";
         for (String verb : time.any(List.of(List.of("/approve"), List.of("/reject"), List.of("/approve", "/reject")))) {
+            if (verb.equals("/reject")) {
+                rejected.add(approval);
+            }
             insist(
                     other,
                     "POST",
@@ -116,7 +122,8 @@ public final class LimitedClerks implements Scenario {
                     reply -> Violation.unless(
                             reply.isSuccess()
                                     ? reply.text("status").equals(verb.equals("/approve") ? "completed" : "rejected")
-                                            || reply.text("error_code").equals("withdrawn")
+                                            || (rejected.contains(approval)
+                                                    && reply.text("error_code").equals("withdrawn"))
                                     : reply.text("code").equals("already_decided"),
                             "a decision failed: %s",
                             reply));

@@ -43,8 +43,9 @@ class AbsenceTest extends DoubtWorld {
 
     private void expectOneCapture() {
         assertThat(status(CHECKOUT)).isEqualTo("completed");
-        assertThat(made(CAPTURE))
-                .filteredOn(each -> "order".equals(each.checkout()))
+        assertThat(world.gateway().operations())
+                .as("declined ones too")
+                .filteredOn(each -> each.type() == CAPTURE && "order".equals(each.checkout()))
                 .hasSize(1);
     }
 
