@@ -17,6 +17,7 @@ import pay.tessaly.cluster.statemachine.LeaderRole;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.saga.Stored;
+import pay.tessaly.simulation.world.InjectedBug;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Shape;
@@ -39,6 +40,11 @@ final class PartedBooks {
 
     final Timeline time;
     final World world;
+
+    /** Its replicas fail to load their checkpoints. */
+    @Nullable
+    Machine unloadable;
+
     private final Mistake mistake;
     private List<Machine> wrong = List.of();
     private long wrongFromMs = Long.MAX_VALUE;
@@ -172,6 +178,9 @@ final class PartedBooks {
 
         @Override
         public void load(Decoder image) {
+            if (machine == unloadable) {
+                throw new InjectedBug();
+            }
             real.load(image);
         }
 

@@ -7,14 +7,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.ReplicaStatus;
+import pay.tessaly.cluster.store.DamageCounts;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.simulation.PartedBooks.Mistake;
+import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.MemoryStore;
 import pay.tessaly.simulation.world.Reply;
 
 /** Replicas that differ are noticed, don't lead, and are replaced only on proof. {@code -Dseeds=N} runs more than the first seed. */
@@ -85,6 +89,38 @@ class PartedReplicasTest {
         }
 
         requireMended(books, wrong);
+    }
+
+    @Test
+    void aRightReplicaThatCannotLoadStillKeepsTheWrongOnesFromLeading() {
+        PartedBooks books = new PartedBooks(1, FeatureLevel.V0_7, 3, Mistake.MISSES_SALES);
+        part(books, Wrong.TWO_OF_THREE, 100);
+        books.unloadable = books.ledgerHosts().getLast();
+        books.world.machines().forEach(Machine::upgrade);
+        books.restartAll();
+        books.time.passMs(30_000);
+
+        requireHalted(books, ShardKinds.LEDGER, "/v1/accounts/seller:ann:payable?currency=USD");
+        assertThat(books.thatSetAside()).isEmpty();
+    }
+
+    @Test
+    void aWrongLeadersArchiveIsNotTakenForDamage() {
+        PartedBooks books = new PartedBooks(1, FeatureLevel.V0_7, 3, Mistake.MISSES_SALES);
+        Enabling.atOnce(books.world);
+        part(books, Wrong.LEADER, 100);
+        books.world.machines().forEach(Machine::upgrade);
+        books.restartAll();
+        books.time.passMs(15_000);
+
+        assertThat(books.world.machines())
+                .allMatch(machine -> machine.node().damage().found(DamageCounts.Part.HISTORY) == 0);
+        assertThat(books.world.client().get(Enabling.PATH).toString()).contains("is from a replica that differed");
+
+        String elsewhere = "{\"url\": \"%s\", \"replace\": true}".formatted(MemoryStore.OTHER_URL);
+        Reply replaced = books.world.client().await("PUT", Enabling.PATH, elsewhere);
+        assertThat(replaced.isSuccess()).as("%s", replaced).isTrue();
+        assertThat(books.payable()).isEqualTo(RELEASED);
     }
 
     @ParameterizedTest
@@ -190,11 +226,15 @@ class PartedReplicasTest {
     }
 
     private static void requireHalted(PartedBooks books) {
-        int shard = books.shard(ShardKinds.CHECKOUT).id();
+        requireHalted(books, ShardKinds.CHECKOUT, "/v1/checkouts/c0");
+    }
+
+    private static void requireHalted(PartedBooks books, String kind, String read) {
+        int shard = books.shard(kind).id();
         List<Reply> replies = new ArrayList<>();
         List<Machine> running =
                 books.world.machines().stream().filter(Machine::isUp).toList();
-        running.forEach(machine -> books.world.client().call(machine, "GET", "/v1/checkouts/c0", "", replies::add));
+        running.forEach(machine -> books.world.client().call(machine, "GET", read, "", replies::add));
         books.time.passMs(6000);
         assertThat(replies).hasSameSizeAs(running).allMatch(reply -> reply.status() == 503);
         assertThat(running)
