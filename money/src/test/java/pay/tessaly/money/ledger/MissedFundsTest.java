@@ -15,6 +15,7 @@ import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
 import pay.tessaly.money.journal.Split;
 import pay.tessaly.money.pending.MissedFunds;
+import pay.tessaly.money.pending.UntoldReleases;
 import pay.tessaly.money.saga.Stored;
 
 /** Two ledgers get the same commands, and one of them lacks some sales. */
@@ -48,6 +49,21 @@ class MissedFundsTest {
         assertThat(MissedFunds.between(released, List.of(), false)).isEmpty();
         assertThat(MissedFunds.between(released, List.of(), true))
                 .hasValue("the release of the funds of seller ann in checkout c1");
+    }
+
+    @Test
+    void releasesAreStillToldAfterAWrongLeaderHasLoggedAPositionInsideOne() {
+        Pair pair = new Pair();
+        UntoldReleases untold = pair.right.ledger().pending().untold();
+        pair.apply(new LedgerCommand.Release("c1", "ann", pair.placedAtMs));
+        pair.apply(new LedgerCommand.Release("c2", "ann", pair.placedAtMs));
+        long insideFirst = untold.toldUpTo() + 1;
+        pair.right.applyTo(untold, out -> out.number(insideFirst));
+
+        List<String> checkouts = new ArrayList<>();
+        untold.read(0, 100, (funds, _) -> checkouts.add(funds.checkout()));
+
+        assertThat(checkouts).containsExactly("c2");
     }
 
     private static List<Verdict> trials(boolean clockGoesBack) {

@@ -93,13 +93,11 @@ final class PartedBooks {
         assertThat(reply.isSuccess()).as("%s", reply).isTrue();
     }
 
-    /** Returns the checkout's id. */
-    String sellAndRelease(String seller) {
+    void sellAndRelease(String seller) {
         String checkout = "c" + orders;
         sell(seller, true);
         Reply reply = world.client().await("POST", "/v1/checkouts/" + checkout + "/legs/" + seller + "/release", "");
         assertThat(reply.isSuccess()).as("%s", reply).isTrue();
-        return checkout;
     }
 
     private static String order(String seller, boolean isDeferred) {

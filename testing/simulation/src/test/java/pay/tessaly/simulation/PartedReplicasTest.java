@@ -212,17 +212,6 @@ class PartedReplicasTest {
         assertThat(books.thatSetAside()).containsExactlyInAnyOrderElementsOf(wrong);
         Reply result = books.verify("v");
         assertThat(result.text("status")).as("%s", result).isEqualTo("passed");
-
-        // A wrong leader has logged how far it had told of releases, by the positions of its own history.
-        String later = books.sellAndRelease("dee");
-        books.time.passMs(NOTICED_MS);
-        assertThat(books.world
-                        .client()
-                        .get("/v1/events?limit=1000")
-                        .path("events")
-                        .valueStream())
-                .anyMatch(event -> event.path("type").asString().equals("funds.released")
-                        && event.at("/data/checkout").asString().equals(later));
     }
 
     private static void requireHalted(PartedBooks books) {
