@@ -46,7 +46,7 @@ A trailing archive can't vouch for copies. A restore from it would lose more tha
 a log is known to reach the archive's end.
 
 **Limits.** A file system without times of creation leaves only the inode to tell by. A copy from before level 0.7 has no seal. Nor is a copy noticed that is
-less than a second old and is put back by a tool that skips unchanged files.
+less than a second old and is put back by a tool that skips unchanged files. Release 0.8 [narrows the first and the last](bugs/young-copy-synced-back.md).
 
 **Cost.** Each second, one empty file is made and one deleted, on a worker thread, beside the file that was already written as often. It wasn't measured.
 

@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.store.DamageCounts;
@@ -18,6 +19,7 @@ import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.simulation.PartedBooks.Mistake;
 import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.MemoryDisk;
 import pay.tessaly.simulation.world.MemoryStore;
 import pay.tessaly.simulation.world.Reply;
 
@@ -151,7 +153,7 @@ class PartedReplicasTest {
         books.time.passMs(30_000);
         requireHalted(books);
 
-        odd.wipe();
+        remove(odd.disk(), "shards/" + books.shard(ShardKinds.CHECKOUT).id());
         odd.start();
         requireRightCheckout(books);
     }
@@ -166,6 +168,30 @@ class PartedReplicasTest {
         requireRightCheckout(books);
         String kept = odd.disk().list("set-aside").getFirst();
         assertThat(odd.disk().read("set-aside/" + kept)).asString(ISO_8859_1).contains("cob");
+    }
+
+    @Test
+    @ExpectedToFail(value = "every-replica-has-the-wrong-state", withExceptions = AssertionError.class)
+    void verifyFailsIfTheOnlyRightReplicaWasRebuiltBeforeTheUpgrade() {
+        PartedBooks books = new PartedBooks(1, FeatureLevel.V0_7, 3, Mistake.MISSES_SALES);
+        books.whileWrong(books.ledgerHosts().subList(1, 3), books::releaseAll);
+        books.time.passMs(NOTICED_MS);
+        books.ledgerHosts().getFirst().wipe();
+        for (int sale = 0; sale < 100; sale++) {
+            books.sell("bob", false);
+        }
+        books.restartAll();
+        books.time.passMs(30_000);
+        books.world.machines().forEach(Machine::upgrade);
+        books.restartAll();
+        books.time.passMs(NOTICED_MS);
+
+        assertThat(books.verify("v").text("status")).isEqualTo(books.payable() == RELEASED ? "passed" : "failed");
+    }
+
+    private static void remove(MemoryDisk disk, String name) {
+        disk.list(name).forEach(child -> remove(disk, name + '/' + child));
+        disk.lose(name);
     }
 
     private static Machine flipABit(PartedBooks books) {

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryDisk;
@@ -17,11 +19,12 @@ class YoungCopyTest {
              "legs": [{"seller": "s", "amount": 5}]}""";
 
     private final Timeline time = new Timeline(1, null);
-    private final World world =
-            new World(time, Shape.small(time).withNodes(3, 0).withShards(1, 1).withLogSegmentBytes(1 << 20));
+    private final Shape shape =
+            Shape.small(time).withNodes(3, 0).withShards(1, 1).withLogSegmentBytes(1 << 20);
 
     @Test
     void copiesThatAreSyncedBackBeforeTheNextSealHaltTheShards() {
+        World world = new World(time, shape);
         world.found();
         time.passMs(3000);
         List<Machine> all = world.machines();
@@ -44,8 +47,30 @@ class YoungCopyTest {
         all.forEach(Machine::start);
         all.forEach(Machine::cutPower);
         all.forEach(Machine::start);
-        time.passMs(15_000);
 
+        requireHalt(all);
+    }
+
+    @Test
+    @ExpectedToFail(value = "copy-from-before-seals", withExceptions = AssertionError.class)
+    void copiesFromBeforeThereWereSealsHaltTheShards() {
+        World world = new World(time, shape, FeatureLevel.V0_6);
+        world.found();
+        List<Machine> all = world.machines();
+        List<MemoryDisk> copies =
+                all.stream().map(machine -> machine.disk().copyFiles()).toList();
+        world.client().await("PUT", "/v1/checkouts/c", HOLD);
+        for (int each = 0; each < all.size(); each++) {
+            all.get(each).replaceDisk(copies.get(each));
+        }
+        all.forEach(Machine::upgrade);
+        all.forEach(Machine::start);
+
+        requireHalt(all);
+    }
+
+    private void requireHalt(List<Machine> all) {
+        time.passMs(15_000);
         assertThat(all.stream().flatMap(machine -> machine.node().view().replicas().values().stream()))
                 .isNotEmpty()
                 .allMatch(replica -> replica.state() == ReplicaStatus.State.HALTED);
