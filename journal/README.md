@@ -8,8 +8,8 @@ code of its day. [The manual](../docs/README.md) describes the present, and [Arc
 | Subject | Entries |
 | --- | --- |
 | A checkout | [Saga, outbox and ledger](saga-outbox-ledger.md), [three commits](overlapped-commits.md), [parked holds](parked-holds.md), [per-leg capture](per-leg-capture.md), [3-D Secure](three-d-secure.md), [search](search.md), [the forms of its records](record-forms.md), [funded legs](funded-legs.md), [one capture for an order](one-capture.md), [another card](payment-attempts.md) |
-| The gateway | [Unknown outcomes](unknown-outcomes.md), [broken bounds](gateway-bounds.md), [proofs after a crash](proofs-after-a-crash.md), [its capacity](gateway-capacity.md), [its budget](gateway-budget.md), [its identity](gateway-identity.md), [adapters](adapters.md), [the states of a call](call-states.md), [closing a key](closed-keys.md), [a payout's gateway](payout-gateway.md), [failing over](gateway-failover.md), [inherited calls](inherited-calls.md), [no new key for a payout](no-new-keys.md), [a stated account](stated-account.md), [late answers](late-answers.md), [allowances](allowances.md), [fair lanes](fair-lanes.md), [the Stripe connector](stripe-connector.md), [a reading of it](stripe-review.md) |
-| The ledger | [Pro rata](pro-rata.md), [pending funds](pending-funds.md), [payout runs](payout-runs.md), [closed periods](closed-periods.md), [the hash chain](hash-chain.md), [a seller's entries](seller-index.md), [exports](journal-export.md), [accounts on disk](accounts-on-disk.md), [the sums of a period](quarter-hours.md), [the audit log](audit-log.md), [records that can be repeated](repeatable-audit.md), [pending funds without keys](plain-legs.md), [seller risk](seller-risk.md) |
+| The gateway | [Unknown outcomes](unknown-outcomes.md), [broken bounds](gateway-bounds.md), [proofs after a crash](proofs-after-a-crash.md), [its capacity](gateway-capacity.md), [its budget](gateway-budget.md), [its identity](gateway-identity.md), [adapters](adapters.md), [the states of a call](call-states.md), [closing a key](closed-keys.md), [a payout's gateway](payout-gateway.md), [failing over](gateway-failover.md), [inherited calls](inherited-calls.md), [no new key for a payout](no-new-keys.md), [a stated account](stated-account.md), [late answers](late-answers.md), [allowances](allowances.md), [fair lanes](fair-lanes.md), [the Stripe connector](stripe-connector.md), [a reading of it](stripe-review.md), [what a search may omit](what-a-search-may-omit.md), [late rows and wrong dates](late-rows-and-wrong-dates.md) |
+| The ledger | [Pro rata](pro-rata.md), [pending funds](pending-funds.md), [payout runs](payout-runs.md), [closed periods](closed-periods.md), [the hash chain](hash-chain.md), [a seller's entries](seller-index.md), [exports](journal-export.md), [accounts on disk](accounts-on-disk.md), [the sums of a period](quarter-hours.md), [the audit log](audit-log.md), [records that can be repeated](repeatable-audit.md), [pending funds without keys](plain-legs.md), [seller risk](seller-risk.md), [a leg's effect on a reserve](reserve-stories.md) |
 | Afterwards | [Reconciliation](reconciliation.md), [the feed after a failover](feed-reader.md), [its bounds](bounded-reconciliation.md), [the feed's parser](feed-parser.md), [a release's event](release-events.md), [a hold's event](hold-events.md), [chargebacks](clawbacks.md), [webhooks](webhook-delivery.md) |
 
 ## The cluster
@@ -18,10 +18,10 @@ code of its day. [The manual](../docs/README.md) describes the present, and [Arc
 | --- | --- |
 | Replication | [The library](consensus.md), [fencing](fencing.md), [the restart rule](restart-rule.md), [a dead peer](quorum-marks.md), [five replicas](five-replicas.md), [election timeouts](election-timeouts.md), [overlapped rounds](overlapped-rounds.md), [early elections](early-elections.md), [copied folders](copied-folders.md), [the fault model](fault-model.md), [the time of a restart](restart-time.md) |
 | Placement | [Planning](placement.md), [moves](moves.md), [splits](splits.md), [gossip](gossip.md), [busy hand-overs](busy-handover.md), [rolling restarts](rolling-restart.md), [reshaping](reshaping.md), [the loss of a region](regions.md) |
-| Health and overload | [Unfit nodes](node-health.md), [slow nodes](slow-nodes.md), [starved machines](starved-machines.md), [the time of day](cluster-clock.md), [admission](admission.md), [retries](retries.md), [a bound for everything](bounds.md), [cheap refusals](cheap-refusals.md), [the budget for reads](read-budget.md), [addresses that change](addresses.md), [a node that is cut off](cut-off.md) |
-| Stored data | [Repair](repair.md), [a cluster's own copy](lineage.md), [backup](backup.md), [recovery](recovery.md), [upgrades](feature-levels.md), [the oldest peer](upgrade-floor.md), [a shard's parts](shard-parts.md), [the archive's gate](archive-gate.md), [restoring from it](restoring-the-archive.md), [a trailing archive](trailing-archive.md), [evicting old history](tiering.md), [sealed segments](segments.md), [the disk as their cache](segments-as-a-cache.md), [what commands read](what-commands-read.md) |
+| Health and overload | [Unfit nodes](node-health.md), [slow nodes](slow-nodes.md), [starved machines](starved-machines.md), [the time of day](cluster-clock.md), [admission](admission.md), [retries](retries.md), [a bound for everything](bounds.md), [cheap refusals](cheap-refusals.md), [the budget for reads](read-budget.md), [addresses that change](addresses.md), [a node that is cut off](cut-off.md), [work in slices](slices.md), [memory in bytes](memory-in-bytes.md) |
+| Stored data | [Repair](repair.md), [a cluster's own copy](lineage.md), [backup](backup.md), [recovery](recovery.md), [upgrades](feature-levels.md), [the oldest peer](upgrade-floor.md), [a shard's parts](shard-parts.md), [the archive's gate](archive-gate.md), [restoring from it](restoring-the-archive.md), [a trailing archive](trailing-archive.md), [evicting old history](tiering.md), [sealed segments](segments.md), [the disk as their cache](segments-as-a-cache.md), [what commands read](what-commands-read.md), [stamped outlines](stamped-outlines.md), [replicas that differ](replicas-that-differ.md), [a restored cluster's history](ancestry.md) |
 | Size | [What broke at each size](cluster-sizes.md), [costs that grow](growth.md), [packets](packets.md), [sending to the owner](owner-routing.md), [1,000 machines](thousand-machines.md) |
-| Access | [Keys and TLS](keys-and-tls.md), [the lease on keys](settings-lease.md), [client and commands](integration.md), [the console](console.md), [its history](overview-history.md), [approvals](approvals.md) |
+| Access | [Keys and TLS](keys-and-tls.md), [the lease on keys](settings-lease.md), [client and commands](integration.md), [the console](console.md), [its history](overview-history.md), [approvals](approvals.md), [their permits](approval-permits.md) |
 
 ## Speed
 
