@@ -151,7 +151,7 @@ public final class EventViews {
                 Checkout checkout = Checkout.read(Challenges.checkoutOf(key), in);
                 yield new Event.View(
                         "checkout." + Challenges.stepOf(key),
-                        key,
+                        Challenges.subjectOf(key),
                         checkout.changedAtMs(),
                         json -> showCheckout.accept(checkout, json));
             }

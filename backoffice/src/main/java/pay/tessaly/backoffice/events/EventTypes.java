@@ -82,7 +82,7 @@ public final class EventTypes {
     static boolean canGive(int kind, String type) {
         return switch (type) {
             case "checkout.requires_action", "checkout.authenticated", DECLINED -> kind == Stored.CHALLENGE_STEP;
-            case AUTHORIZED -> kind == Stored.NEW_HOLD;
+            case AUTHORIZED -> kind == Stored.NEW_HOLD || kind == Stored.CHALLENGE_STEP;
             case "checkout.completed", "checkout.compensated" -> kind == Stored.CHECKOUT;
             case "leg.captured", "leg.declined", "leg.canceled" -> kind == Stored.ENDED_LEG;
             case "refund.succeeded", "refund.failed" -> kind == Stored.REFUND;

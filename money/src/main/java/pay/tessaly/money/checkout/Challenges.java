@@ -26,6 +26,8 @@ public final class Challenges {
     private static final String PASSED = "authenticated";
     private static final String DECLINED = "requires_payment_method";
 
+    private static final String AUTHORIZED = "authorized";
+
     private final Orchestrator shard;
     private final ShardHistory history;
 
@@ -111,6 +113,13 @@ public final class Challenges {
         }
     }
 
+    /** Any other new hold's event is the record that parks it. */
+    void noteIfBusyNewHold(Checkout checkout) {
+        if (checkout.takeBusyNewHold()) {
+            history.append(Stored.CHALLENGE_STEP, checkout.key() + "#hold!" + AUTHORIZED, checkout);
+        }
+    }
+
     /** A step's record is its event. Each payment attempt has its own. */
     private void note(Checkout checkout, String step) {
         history.append(
@@ -127,6 +136,11 @@ public final class Challenges {
 
     public static String checkoutOf(String stepKey) {
         return stepKey.substring(0, stepKey.indexOf('#'));
+    }
+
+    /** What names a step's event. A hold's has the same name, whichever record tells of it. */
+    public static String subjectOf(String stepKey) {
+        return stepOf(stepKey).equals(AUTHORIZED) ? checkoutOf(stepKey) : stepKey;
     }
 
     public static String stepOf(String stepKey) {

@@ -113,7 +113,7 @@ public final class Checkout implements Saga {
     /** No shard at V0_5 has taken it further, so it is written as release 0.4 wrote it. */
     boolean hasReleasedForm;
 
-    /** Not stored: it is only ever true of a checkout that is idle, and so is parked by the same command. */
+    /** Not stored: the same command parks the checkout, or else {@link #takeBusyNewHold takes} it. */
     private boolean isNewHold;
 
     /** Not stored. It is 0 unless the amounts were filled in as the checkout was read. */
@@ -322,8 +322,11 @@ public final class Checkout implements Saga {
                 case COMPLETED, COMPENSATED -> phase;
             };
         } while (phase != before);
-        isNewHold =
-                hadNoHold && phase == Phase.HELD && isIdle() && context.level().atLeast(FeatureLevel.V0_5);
+        isNewHold = hadNoHold
+                && phase == Phase.HELD
+                && (isIdle()
+                        ? context.level().atLeast(FeatureLevel.V0_5)
+                        : awaitsCaptureRequest() && context.level().atLeast(FeatureLevel.V0_8));
         for (int leg = 0; phase == Phase.COMPENSATED && leg < order.legCount(); leg++) {
             if (steps.capture(leg).isUnused() && steps.reversal(leg).isReduced()) {
                 // The late facts that it held for an early capture are of another one.
@@ -357,6 +360,13 @@ public final class Checkout implements Saga {
     @Override
     public boolean isIdle() {
         return awaitsShopper() || awaitsMethod() || (phase == Phase.HELD && unposted == 0 && !steps.anyOpen());
+    }
+
+    /** True once, if it has just got a hold that waits for a capture, but can't be parked since another leg's is under way. */
+    boolean takeBusyNewHold() {
+        boolean isBusy = isNewHold && !isIdle();
+        isNewHold &= !isBusy;
+        return isBusy;
     }
 
     @Override

@@ -255,6 +255,7 @@ public final class Orchestrator implements SagaStateMachine, Part {
     }
 
     void changed(Checkout checkout, Context context) {
+        challenges.noteIfBusyNewHold(checkout);
         PerLeg legs = checkout.perLeg();
         if (legs != null) {
             legs.recordEnded(checkout, refundable.history());
