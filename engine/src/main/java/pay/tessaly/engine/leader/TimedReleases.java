@@ -7,7 +7,6 @@ import pay.tessaly.engine.admission.LostCommits;
 import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.engine.recovery.RecoveryStage;
-import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.finance.Reserves;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.pending.PendingFunds;
@@ -24,9 +23,6 @@ final class TimedReleases {
 
     private static final long HURRY_AT_LAG_MS = 1000;
     private static final int LEGS_A_STEP = 512;
-
-    /** Each may read a few hundred small records. */
-    private static final int RESERVES_A_STEP = 2;
 
     private final Reactor reactor;
     private final Leader leader;
@@ -62,7 +58,7 @@ final class TimedReleases {
                 leader.propose(new LedgerCommand.ReleaseDue(LEGS_A_STEP));
             }
             if (hasReserves) {
-                leader.propose(new LedgerCommand.OfFinance(new FinanceCommand.ReleaseReserves(RESERVES_A_STEP)));
+                leader.propose(new LedgerCommand.OfFinance(reserves.nextStep()));
             }
             leader.later(lagMs() > HURRY_AT_LAG_MS ? HURRIED_STEP_EVERY_MS : STEP_EVERY_MS, this::step);
         }
@@ -79,6 +75,6 @@ final class TimedReleases {
     }
 
     private long lagMs() {
-        return Math.max(0, reactor.loop().wallMs() - pending.nextDueMs());
+        return Math.max(0, reactor.loop().wallMs() - Math.min(pending.nextDueMs(), reserves.nextDueMs()));
     }
 }

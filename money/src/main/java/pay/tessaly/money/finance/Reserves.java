@@ -45,8 +45,17 @@ public final class Reserves implements Encodable {
     /** Each takes about 200 bytes of memory. */
     public static final int MAX_SELLERS = 100_000;
 
-    /** A reserve is looked at this many times in its period, within the bounds below. So no release is more than a day late. */
+    /** A reserve that is being credited is looked at this many times in its period, within the bounds below. So no release is more than a day late. */
     private static final int LOOKS_A_PERIOD = 30;
+
+    /** A step reads about so many small records, which takes a millisecond or two. */
+    private static final int READS_A_STEP = 2048;
+
+    /** Beside those of its trail. */
+    private static final int READS_A_LOOK = 8;
+
+    /** Below V0_8 a step counts sellers, and each may read a few hundred records. */
+    private static final int OLD_LOOKS_A_STEP = 2;
 
     private static final long MIN_PAUSE_MS = 1000;
     private static final long MAX_PAUSE_MS = 24 * 3_600_000L;
@@ -85,6 +94,9 @@ public final class Reserves implements Encodable {
 
     /** Only within one command. */
     private final List<Funds> released = new ArrayList<>();
+
+    /** Only within one command. */
+    private int notesRead;
 
     Reserves(ShardHistory history, Supplier<FeatureLevel> level, Journal journal) {
         this.level = level;
@@ -128,12 +140,12 @@ public final class Reserves implements Encodable {
         String currency = entry.currency();
         boolean isSale = entry.kind() == EntryKind.SALE;
         LegStory story =
-                keepsStories() && !isSale && entry.changeOf(Account.PAYABLE) != 0 ? storyBefore(entry, pending) : null;
+                hasNewRules() && !isSale && entry.changeOf(Account.PAYABLE) != 0 ? storyBefore(entry, pending) : null;
         BigInteger before = balance(seller, currency, Account.PAYABLE);
         posting.run();
         long change =
                 balance(seller, currency, Account.PAYABLE).subtract(before).longValueExact();
-        if (keepsStories() && entry.deferral() != null && change != 0 && pending.pendingAfter(entry) != null) {
+        if (hasNewRules() && entry.deferral() != null && change != 0 && pending.pendingAfter(entry) != null) {
             // What the sale made payable only covers the debits that came ahead of it.
             story = storyBefore(entry, pending);
         }
@@ -146,7 +158,8 @@ public final class Reserves implements Encodable {
         }
     }
 
-    private boolean keepsStories() {
+    /** Older logs are replayed by the rules of V0_7. */
+    private boolean hasNewRules() {
         return level.get().atLeast(FeatureLevel.V0_8);
     }
 
@@ -209,7 +222,7 @@ public final class Reserves implements Encodable {
     public void holdReleased(long nowMs) {
         for (Funds funds : released) {
             holdShare(funds.seller(), funds.currency(), funds.checkout(), funds.amount(), nowMs);
-            LegStory story = keepsStories() ? stories.find(funds.leg()) : null;
+            LegStory story = hasNewRules() ? stories.find(funds.leg()) : null;
             if (story != null) {
                 stories.save(funds.leg(), story.released(bpsOf(funds.seller())));
             }
@@ -229,7 +242,7 @@ public final class Reserves implements Encodable {
     private void hold(EntryKind kind, String seller, String currency, String checkout, long wanted, long nowMs) {
         long amount = atMost(wanted, balance(seller, currency, Account.PAYABLE));
         move(kind, seller, currency, checkout, amount, nowMs);
-        if (amount < wanted && keepsStories()) {
+        if (amount < wanted && hasNewRules()) {
             new ForgoneShares(history, seller, currency).add(wanted - amount);
         }
         Plan plan = requireNonNull(plans.get(seller));
@@ -239,6 +252,8 @@ public final class Reserves implements Encodable {
         if (amount > 0 && plan.dueMs == NEVER) {
             noteCredits(seller, currency);
             put(new Plan(seller, plan.bps, plan.periodMs, nowMs + Math.min(plan.periodMs, plan.pauseMs())));
+        } else if (amount > 0 && plan.dueMs > nowMs + plan.pauseMs() && hasNewRules()) {
+            put(new Plan(seller, plan.bps, plan.periodMs, nowMs + plan.pauseMs()));
         }
     }
 
@@ -247,9 +262,14 @@ public final class Reserves implements Encodable {
         return byTime.isEmpty() ? NEVER : byTime.first().dueMs;
     }
 
-    /** Looks at so many sellers at most. */
+    public FinanceCommand nextStep() {
+        return new FinanceCommand.ReleaseReserves(hasNewRules() ? READS_A_STEP : OLD_LOOKS_A_STEP);
+    }
+
+    /** @param limit see {@link #nextStep} */
     Reply releaseDue(int limit, long nowMs) {
-        for (int left = limit; left > 0 && nextDueMs() <= nowMs; left--) {
+        for (int left = limit; left > 0 && nextDueMs() <= nowMs; left -= hasNewRules() ? READS_A_LOOK + notesRead : 1) {
+            notesRead = 0;
             Plan plan = byTime.removeFirst();
             long nextMs = NEVER;
             for (SellerAccounts accounts : journal.balances().of(plan.seller)) {
@@ -272,12 +292,15 @@ public final class Reserves implements Encodable {
         }
         noteCredits(plan.seller, currency);
         BigInteger left = journal.sellerTotals(plan.seller, currency).debits(Account.RESERVE);
-        long nextMs = nowMs + plan.pauseMs();
+        // Until more is held, nothing can happen before the oldest credits are due.
+        long nextMs = hasNewRules() ? NEVER : nowMs + plan.pauseMs();
         for (Credits noted : creditsOf(plan.seller, currency).newestFirst(Credits::read)) {
+            notesRead++;
             long dueMs = plan.periodMs == 0 ? nowMs : noted.atMs + plan.periodMs;
             if (dueMs <= nowMs || noted.sum.compareTo(left) <= 0) {
                 long due = atMost(Split.MAX_AMOUNT, noted.sum.subtract(left));
                 move(EntryKind.RESERVE_RELEASED, plan.seller, currency, "", due, nowMs);
+                nextMs = due == Split.MAX_AMOUNT ? Math.min(nextMs, nowMs + plan.pauseMs()) : nextMs;
                 break;
             }
             nextMs = Math.min(nextMs, dueMs);

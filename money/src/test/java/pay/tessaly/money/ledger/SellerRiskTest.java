@@ -13,6 +13,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.finance.FinanceCommand;
+import pay.tessaly.money.finance.Reserves;
 import pay.tessaly.money.finance.SellerTerms;
 import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Balances;
@@ -121,6 +122,28 @@ class SellerRiskTest {
             assertThat(balances("o" + seller))
                     .containsExactly(seller + 1L, seller == 1 || seller == sellers - 1 ? 1000L : 0L);
         }
+    }
+
+    /** A leader takes 50 steps a second, and more once it is behind. */
+    @Test
+    void manyReservesAreReleasedWithinAThirtiethOfTheirTime() {
+        var terms = new SellerTerms(1000, 60_000, new TreeMap<>(), "", false);
+        for (int seller = 0; seller < 4000; seller++) {
+            desk.apply(new FinanceCommand.SetSettings("o" + seller, terms, 0, Requester.UNKNOWN));
+            post(new Entry(EntryKind.SALE, "o" + seller, "USD", LEG, "d", "", "op"));
+        }
+        Reserves reserves = desk.ledger().finance().risk().reserves();
+        int steps = 0;
+        for (; desk.nowMs < placedAtMs + 62_000; desk.nowMs += 20) {
+            if (reserves.nextDueMs() <= desk.nowMs) {
+                desk.apply(reserves.nextStep());
+                steps++;
+            }
+        }
+        assertThat(desk.ledger().journal().shardTotals())
+                .allSatisfy((_, totals) ->
+                        assertThat(totals.balance(Account.RESERVE)).isZero());
+        assertThat(steps).isLessThan(100);
     }
 
     @Test
