@@ -16,6 +16,7 @@ const REASONS = {
   in_debt: "The seller owes in another currency, which blocks their payouts.",
   canceled: "The run was canceled before it paid this.",
   insufficient_funds: "The balance fell before this part was paid, as after a refund.",
+  left_group: "The seller moved to another payout group before this part was paid.",
   later_run: "A later run took this part over.",
   too_large: "The balance was above the largest payout. A new run pays this.",
   id_taken: "The seller already had a payout with this run's id.",

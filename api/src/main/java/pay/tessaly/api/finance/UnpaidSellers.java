@@ -7,6 +7,7 @@ import java.util.stream.IntStream;
 import pay.tessaly.api.Cursor;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -22,20 +23,18 @@ import pay.tessaly.money.statement.LedgerQuery;
 
 /**
  * One page of the sellers whom a run didn't pay: those that the ledger shards noted, and then those whom a cancel kept it from
- * reaching. A cancel notes nobody, since it would have to read every account, so those are listed by their balances now.
+ * reaching. A cancel notes nobody, since it would have to read every account, so those are listed by what it would owe them now.
  */
 final class UnpaidSellers {
     /** After this long a page goes out as it is, even if it is empty. */
     private static final long PATIENCE_MS = 2000;
-
-    private record Row(String seller, String reason, BigInteger amount) {}
 
     private final Exchange exchange;
     private final Run run;
     private final List<Shard> shards;
     private final int limit;
     private final long startedMs;
-    private final List<Row> found = new ArrayList<>();
+    private final List<Unpaid> found = new ArrayList<>();
 
     /** It counts through the shards once for their notes, and again for their accounts. */
     private int stage;
@@ -79,31 +78,39 @@ final class UnpaidSellers {
         } else {
             Shard shard = shards.get(stage - shards.size());
             Ledgers.ask(
-                    exchange,
-                    shard,
-                    Subject.SWEEP.of(run.id()),
-                    answer -> readAccounts(shard, Progress.read(answer), Ledgers.MAX_LIMIT));
+                    exchange, shard, Subject.SWEEP.of(run.id()), answer -> readUnreached(shard, Progress.read(answer)));
         }
     }
 
     private void readNotes(Shard shard) {
         var query = new FinanceQuery(Subject.UNPAID, "", run.id(), position, limit - found.size());
         Ledgers.ask(exchange, shard, query, page -> {
-            for (Unpaid each : page.list(Unpaid::read)) {
-                found.add(new Row(each.seller(), Json.name(each.fate()), BigInteger.valueOf(each.amount())));
-            }
+            found.addAll(page.list(Unpaid::read));
             long next = page.number();
             goOn(next == Trail.NONE, next);
         });
     }
 
     /** Accounts that were opened after the run began were never its to pay. */
-    private void readAccounts(Shard shard, Progress progress, int maxRows) {
+    private void readUnreached(Shard shard, Progress progress) {
         long row = progress.examined() + position;
         if (row >= progress.accounts()) {
             goOn(true, 0);
-            return;
+        } else if (exchange.placement().featureLevel().atLeast(FeatureLevel.V0_8)) {
+            var query = new LedgerQuery.Unreached((int) row, progress.accounts(), limit - found.size(), run.terms());
+            Ledgers.ask(exchange, shard, query, page -> {
+                found.addAll(page.list(Unpaid::read));
+                long next = page.number();
+                goOn(next == progress.accounts(), next - progress.examined());
+            });
+        } else {
+            readAccounts(shard, progress, Ledgers.MAX_LIMIT);
         }
+    }
+
+    /** Until an upgrade to V0_8 ends, a shard can tell only balances. */
+    private void readAccounts(Shard shard, Progress progress, int maxRows) {
+        long row = progress.examined() + position;
         int most = (int) Math.min(maxRows, progress.accounts() - row);
         Ledgers.ask(exchange, shard, new LedgerQuery.Accounts("", false, (int) row, most), answer -> {
             AccountPage page = AccountPage.read(answer);
@@ -118,7 +125,12 @@ final class UnpaidSellers {
             }
             due.stream()
                     .map(page.found()::get)
-                    .forEach(each -> found.add(new Row(each.seller(), "canceled", payable(each))));
+                    .forEach(each -> found.add(new Unpaid(
+                            each.seller(),
+                            Progress.Fate.CANCELED,
+                            payable(each)
+                                    .min(BigInteger.valueOf(Long.MAX_VALUE))
+                                    .longValueExact())));
             goOn(page.nextRow() == 0, page.nextRow() - progress.examined());
         });
     }
@@ -144,9 +156,9 @@ final class UnpaidSellers {
                     json,
                     "unpaid",
                     found,
-                    each -> json.writeStringProperty("seller", each.seller)
-                            .writeStringProperty("reason", each.reason)
-                            .writeNumberProperty("amount", each.amount));
+                    each -> json.writeStringProperty("seller", each.seller())
+                            .writeStringProperty("reason", Json.name(each.fate()))
+                            .writeNumberProperty("amount", each.amount()));
             Ledgers.next(
                     stage == stages() ? "" : new Cursor(0, new long[] {stage, position}).text(exchange.placement()),
                     json);

@@ -164,6 +164,7 @@ schemas:
       later_run: {$ref: Tally}
       too_large: {$ref: Tally}
       in_debt: {$ref: Tally}
+      left_group: {$ref: Tally}
       gateway: {type: string, description: "The one that pays every seller. By default each is paid by one that has the money."}
   Tally:
     type: object
@@ -187,7 +188,7 @@ schemas:
     required: [seller, reason, amount]
     properties:
       seller: {$ref: Id}
-      reason: {type: string, enum: [declined, held, id_taken, canceled, insufficient_funds, later_run, too_large, in_debt], description: "The amount is what the run left unpaid of the balance. `insufficient_funds` means that the balance fell before its last part started, and `later_run` that another run took that part over. For a seller whom a canceled run never reached, it is the balance now."}
+      reason: {type: string, enum: [declined, held, id_taken, canceled, insufficient_funds, later_run, too_large, in_debt, left_group], description: "The amount is what the run left unpaid of the balance. `insufficient_funds` means that the balance fell before its last part started, `later_run` that another run took that part over, and `left_group` that the seller changed their payout group. For a seller whom a canceled run never reached, it is what the run would pay now."}
       amount: {$ref: Total}
   UnpaidPage:
     type: object

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -11,7 +12,11 @@ import pay.tessaly.engine.connector.Connector;
 import pay.tessaly.engine.connector.ProviderLine;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.finance.FinanceCommand;
+import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.finance.FinanceQuery.Subject;
+import pay.tessaly.money.finance.Postponed;
+import pay.tessaly.money.finance.Postponed.Waits;
 import pay.tessaly.money.finance.Progress;
 import pay.tessaly.money.finance.Progress.Fate;
 import pay.tessaly.money.finance.Sweep;
@@ -20,9 +25,10 @@ import pay.tessaly.money.saga.Reply;
 
 /**
  * Keeps one shard's part of a run within what a provider lets its account pay out now. A sale's money is pending there for days, and a
- * payout of it would be declined. So the run waits for it, unless no more is on its way.
+ * payout of it would be declined. So a seller who doesn't fit is {@link Postponed}, unless no more is on its way.
  *
- * <p>The shards go one after another, or each would count on the same money. Nothing rests on this but the number of declines.
+ * <p>The shards go one after another, or each would count on the same money. What older runs wait for comes first, or they might never
+ * get it. Nothing rests on this but the number of declines.
  */
 final class AvailableFunds {
     private static final Logger LOG = LoggerFactory.getLogger(AvailableFunds.class);
@@ -46,7 +52,7 @@ final class AvailableFunds {
     private boolean isMoreComing;
     private boolean hasReading;
     private long readMs;
-    private int examinedAtReading;
+    private int doneAtReading;
     private long nextReadMs = Long.MIN_VALUE;
     private long pauseMs = FIRST_PAUSE_MS;
     private boolean isReading;
@@ -61,17 +67,21 @@ final class AvailableFunds {
     /** How many of these payouts the sweep may start now. */
     int allow(Sweep sweep, int wanted) {
         long nowMs = reactor.loop().nowMs();
-        Progress own = sweeps.progress(sweep.run());
         // A run that is paused doesn't use its reading, and must not spend the month's reads on new ones.
-        long keptMs = own.examined() == examinedAtReading ? MAX_PAUSE_MS : READING_KEPT_MS;
+        long keptMs = doneBy(sweep) == doneAtReading ? MAX_PAUSE_MS : READING_KEPT_MS;
         if (!hasReading || nowMs - readMs >= keptMs) {
             if (!isReading && nowMs >= nextReadMs) {
                 read(sweep);
             }
             return 0;
         }
-        long spare = ceiling - amountOf(own, Fate.PAID) - amountOf(own, Fate.PENDING);
-        int allowed = isMoreComing ? sweeps.affordable(sweep, spare, wanted) : wanted;
+        long spare = ceiling - sweep.sumOfPayouts();
+        int allowed = wanted;
+        if (isMoreComing && !sweeps.mayPostpone()) {
+            allowed = sweeps.affordable(sweep, spare, wanted);
+        } else if (isMoreComing && !sweeps.canAdvance(sweep, spare)) {
+            allowed = 0;
+        }
         if (allowed > 0) {
             pauseMs = FIRST_PAUSE_MS;
         } else {
@@ -88,40 +98,71 @@ final class AvailableFunds {
         return allowed;
     }
 
+    /** For the step that {@link #allow} has just allowed. */
+    long ceilingOfStep() {
+        return isMoreComing && sweeps.mayPostpone() ? Math.max(0, ceiling) : FinanceCommand.Advance.NO_CEILING;
+    }
+
+    private int doneBy(Sweep sweep) {
+        return sweeps.progress(sweep.run()).examined() - sweep.postponed().size();
+    }
+
     /** The payouts are counted before the balance is read, so one that is paid between the two is set aside twice, and never not at all. */
     private void read(Sweep sweep) {
         isReading = true;
         long paid = amountOf(sweeps.progress(sweep.run()), Fate.PAID);
-        List<Shard> earlier = reactor.view().placement().shards(ShardKinds.LEDGER).stream()
-                .filter(each -> each.id() < shard)
+        long older =
+                sweeps.waits(sweep.run(), sweep.currency(), sweep.startedMs()).ofOlderRuns();
+        List<Shard> others = reactor.view().placement().shards(ShardKinds.LEDGER).stream()
+                .filter(each -> each.id() < shard || (each.id() > shard && sweeps.mayPostpone()))
                 .toList();
-        readInTurn(sweep, new ArrayList<>(earlier), paid);
+        readInTurn(sweep, new ArrayList<>(others), paid - older, new ArrayList<>());
     }
 
-    /** @param base what is to be added to the available balance */
-    private void readInTurn(Sweep sweep, List<Shard> earlier, long base) {
-        if (earlier.isEmpty()) {
-            line.balance(sweep.currency(), TIMEOUT_MS, balance -> take(sweep, balance, base), this::tryLater);
+    /**
+     * @param base what is to be added to the available balance
+     * @param earlier what the earlier shards wait for
+     */
+    private void readInTurn(Sweep sweep, List<Shard> others, long base, List<Waits> earlier) {
+        if (others.isEmpty()) {
+            line.balance(sweep.currency(), TIMEOUT_MS, balance -> take(sweep, balance, base, earlier), this::tryLater);
             return;
         }
-        Query query = new Query.OfFinance(Subject.SWEEP.of(sweep.run()));
-        reactor.router().read(earlier.removeLast().id(), query, 0, answer -> {
-            Progress other = answer instanceof Answer.Ok ok ? Progress.read(Reply.valueOf(ok.body())) : null;
-            if (other != null && (other.isOver() || (other.accounts() > 0 && other.examined() == other.accounts()))) {
-                readInTurn(sweep, earlier, base - amountOf(other, Fate.PENDING));
+        Subject subject = sweeps.mayPostpone() ? Subject.WAITS : Subject.SWEEP;
+        Query query =
+                new Query.OfFinance(new FinanceQuery(subject, sweep.currency(), sweep.run(), sweep.startedMs(), 0));
+        int asked = others.removeLast().id();
+        reactor.router().read(asked, query, 0, answer -> {
+            if (!(answer instanceof Answer.Ok ok)) {
+                tryLater();
+                return;
+            }
+            Decoder in = Reply.valueOf(ok.body());
+            Progress other = Progress.read(in);
+            Waits waits = subject == Subject.WAITS ? Waits.read(in) : Waits.NONE;
+            if (asked < shard) {
+                earlier.add(waits);
+            }
+            if (asked > shard || other.isOver() || (other.accounts() > 0 && other.examined() == other.accounts())) {
+                readInTurn(sweep, others, base - amountOf(other, Fate.PENDING) - waits.ofOlderRuns(), earlier);
             } else {
                 tryLater();
             }
         });
     }
 
-    private void take(Sweep sweep, Connector.Balance balance, long base) {
+    /** An earlier shard goes first whenever one of its postponed sellers fits. */
+    private void take(Sweep sweep, Connector.Balance balance, long base, List<Waits> earlier) {
         isReading = false;
-        ceiling = base + balance.available();
+        long taken = earlier.stream()
+                .filter(waits -> waits.least() <= balance.available())
+                .mapToLong(Waits::sum)
+                .sum();
+        ceiling = base + balance.available() - taken;
         isMoreComing = balance.pending() > 0;
         hasReading = true;
         readMs = reactor.loop().nowMs();
-        examinedAtReading = sweeps.progress(sweep.run()).examined();
+        doneAtReading = doneBy(sweep);
     }
 
     private void tryLater() {

@@ -154,7 +154,9 @@ public final class RunDriver {
         reactor.loop().schedule(STEP_MS, this::step);
         Set<String> beingSwept = new HashSet<>();
         for (Sweep sweep : due) {
-            boolean isNext = sweep.hasAccountsLeft() && beingSwept.add(sweep.currency());
+            boolean isNext = sweep.hasAccountsLeft()
+                    ? beingSwept.add(sweep.currency())
+                    : sweep.postponed().size() > 0;
             if (step(sweep, isNext, roster)) {
                 return;
             }
@@ -191,15 +193,17 @@ public final class RunDriver {
                         .sum()
                 - gate.awaitingOperator();
         int room = isNext && read.isOnTurn() ? Math.max(0, MAX_PAYOUTS_UNDER_WAY / sideBySide - underWay) : 0;
+        long ceiling = FinanceCommand.Advance.NO_CEILING;
         if (line != null && room > 0) {
-            room = available
-                    .computeIfAbsent(sweep.run(), _ -> new AvailableFunds(reactor, shard, finance.sweeps(), line))
-                    .allow(sweep, Math.min(most, room));
+            AvailableFunds atProvider = available.computeIfAbsent(
+                    sweep.run(), _ -> new AvailableFunds(reactor, shard, finance.sweeps(), line));
+            room = atProvider.allow(sweep, Math.min(most, room));
+            ceiling = atProvider.ceilingOfStep();
         }
         int wanted = Math.min(most, ready + room);
         int granted = leader.holdsLease() ? gate.take(sweep.gateway(), shut, wanted) : 0;
         if (granted > 0) {
-            propose(sweep.advance(granted, room > 0, read.elsewhere().withRetired(roster.retired()), shut));
+            propose(sweep.advance(granted, room > 0, read.elsewhere().withRetired(roster.retired()), shut, ceiling));
         }
         if (granted == 0 || room == 0 || !takesTurns) {
             others.giveUp();

@@ -78,7 +78,7 @@ public final class Finance implements Encodable {
             case FinanceCommand.StartRun(String id, Terms terms) -> runs.start(id, terms, "", nowMs, effects);
             case FinanceCommand.CancelRun(String id) -> runs.cancel(id, effects);
             case FinanceCommand.FinishRun(String id, Progress summary) -> runs.finish(id, summary, nowMs);
-            case FinanceCommand.StartSweep(String run, Terms terms) -> sweeps.start(run, terms);
+            case FinanceCommand.StartSweep(String run, Terms terms) -> sweeps.start(run, terms, nowMs);
             case FinanceCommand.StopSweep(String run) -> sweeps.stop(run);
             case FinanceCommand.Advance step -> sweeps.advance(step, nowMs, effects);
             case FinanceCommand.Restored(long clusterId) -> sweeps.restored(clusterId);
@@ -144,6 +144,11 @@ public final class Finance implements Encodable {
                 Reply.of(out -> {
                     sweeps.progress(id).write(out);
                     out.flag(holds.stopAll());
+                });
+            case WAITS ->
+                Reply.of(out -> {
+                    sweeps.progress(id).write(out);
+                    sweeps.waits(id, query.seller(), query.from()).write(out);
                 });
             case UNPAID -> sweeps.unpaidBy(id).page(query.from(), query.limit(), Unpaid::read);
             case NOTICES -> Reply.of(out -> out.number(notices.delivered()).number(notices.last()));

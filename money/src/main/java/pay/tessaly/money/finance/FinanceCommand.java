@@ -99,13 +99,26 @@ public sealed interface FinanceCommand extends Encodable {
      *
      * @param shut the gateways whose payouts must wait. Since V0_6
      */
-    record Advance(String run, int from, int maxPayouts, Holdings elsewhere, GatewaySet shut)
+    record Advance(String run, int from, int maxPayouts, Holdings elsewhere, GatewaySet shut, long ceiling)
             implements FinanceCommand {
         /** As {@code from}, for a step that examines no account. */
         static final int NOWHERE = Integer.MAX_VALUE;
 
         private static final int ELSEWHERE = 1;
         private static final int SHUT = 2;
+        private static final int CEILING = 3;
+
+        /** Any other ceiling is the most that the sweep's paid and pending payouts may add up to. Sellers who don't fit are {@link Postponed}. */
+        public static final long NO_CEILING = -1;
+
+        public Advance(String run, int from, int maxPayouts, Holdings elsewhere, GatewaySet shut) {
+            this(run, from, maxPayouts, elsewhere, shut, NO_CEILING);
+        }
+
+        @Override
+        public FeatureLevel since() {
+            return ceiling == NO_CEILING ? FinanceCommand.super.since() : FeatureLevel.V0_8;
+        }
 
         public Advance(String run, int from, int maxPayouts) {
             this(run, from, maxPayouts, Holdings.NONE, GatewaySet.NONE);
@@ -116,18 +129,20 @@ public sealed interface FinanceCommand extends Encodable {
             TaggedFields.writeIfAny(out)
                     .nested(ELSEWHERE, elsewhere.orNull())
                     .nested(SHUT, shut.isEmpty() ? null : shut)
+                    .number(CEILING, ceiling - NO_CEILING)
                     .end();
         }
 
         private static Advance readTerms(Decoder in) {
             var plain = new Advance(in.text(), in.count(), in.count());
-            TaggedFields fields = TaggedFields.readIfAny(in, SHUT);
+            TaggedFields fields = TaggedFields.readIfAny(in, CEILING);
             return new Advance(
                     plain.run,
                     plain.from,
                     plain.maxPayouts,
                     Holdings.in(fields, ELSEWHERE),
-                    requireNonNullElse(fields.nested(SHUT, GatewaySet::read), GatewaySet.NONE));
+                    requireNonNullElse(fields.nested(SHUT, GatewaySet::read), GatewaySet.NONE),
+                    fields.number(CEILING) + NO_CEILING);
         }
     }
 

@@ -43,7 +43,9 @@ public record FinanceQuery(Subject subject, String seller, String id, long from,
         /** The {@link SellerSettings}. This and the next two are since V0_7. */
         SETTINGS,
         REPAYMENT,
-        WRITE_OFF;
+        WRITE_OFF,
+        /** This shard's {@link Progress} with a run, and then {@link Sweeps#waits}, with the currency for the seller. Since V0_8. */
+        WAITS;
 
         static final List<Subject> ALL = List.of(values());
 

@@ -77,13 +77,10 @@ record Parts(Sweeps sweeps, Sweep sweep, String seller, Journal journal, Payer p
         start(parts.at(parts.payoutId(), draws), step.shut(), nowMs, effects);
     }
 
-    private @Nullable Fate barTo(String payoutId) {
-        if (holds.stop(seller)) {
-            return Fate.HELD;
-        }
-        return risk.isBlocked(seller, risk.termsOf(seller))
-                ? Fate.IN_DEBT
-                : payer.isUsed(Saga.key(seller, payoutId)) ? Fate.ID_TAKEN : null;
+    @Nullable
+    Fate barTo(String payoutId) {
+        Fate bar = holds.stopAll() ? Fate.HELD : sweeps.dues().barTo(seller, sweep.terms);
+        return bar == null && payer.isUsed(Saga.key(seller, payoutId)) ? Fate.ID_TAKEN : bar;
     }
 
     private long payable() {

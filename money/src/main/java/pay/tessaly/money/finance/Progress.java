@@ -30,7 +30,9 @@ public final class Progress implements Encodable {
         /** The balance is above the largest amount. */
         TOO_LARGE,
         /** The seller's settings block payouts while they owe in any currency. Since V0_7. */
-        IN_DEBT;
+        IN_DEBT,
+        /** The seller has changed their payout group since the first part. Since V0_8. */
+        LEFT_GROUP;
 
         public static final List<Fate> ALL = List.of(values());
     }

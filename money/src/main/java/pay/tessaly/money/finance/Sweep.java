@@ -70,6 +70,11 @@ public final class Sweep {
     /** The latest. It isn't saved, since any step finds it again. */
     private @Nullable Shortfall shortfall;
 
+    final Postponed postponed = new Postponed();
+
+    /** On this shard, or 0 if that was below V0_8. */
+    long startedMs;
+
     boolean canceled;
 
     /** In a restored shard: whether it has yet to count what the lost cluster paid under its ids. Since V0_7. */
@@ -89,7 +94,28 @@ public final class Sweep {
     }
 
     public boolean hasPayoutsToStart() {
-        return hasAccountsLeft() || (!canceled && !waiting.isEmpty());
+        return hasAccountsLeft() || (!canceled && (!waiting.isEmpty() || postponed.size() > 0));
+    }
+
+    public Postponed postponed() {
+        return postponed;
+    }
+
+    public long startedMs() {
+        return startedMs;
+    }
+
+    /** Of its paid and pending payouts. */
+    public long sumOfPayouts() {
+        return progress.of(Fate.PAID)
+                .amount()
+                .add(progress.of(Fate.PENDING).amount())
+                .longValue();
+    }
+
+    /** See {@link FinanceCommand.Advance#ceiling}. */
+    boolean fits(long amount, long ceiling) {
+        return ceiling == FinanceCommand.Advance.NO_CEILING || amount <= ceiling - sumOfPayouts();
     }
 
     public boolean hasRecoveredToCount() {
@@ -154,9 +180,14 @@ public final class Sweep {
     }
 
     /** The command for the next step, which may be only for those who wait. */
-    public FinanceCommand advance(int maxPayouts, boolean examines, Holdings elsewhere, GatewaySet shut) {
+    public FinanceCommand advance(int maxPayouts, boolean examines, Holdings elsewhere, GatewaySet shut, long ceiling) {
         return new FinanceCommand.Advance(
-                run, examines ? progress.examined : FinanceCommand.Advance.NOWHERE, maxPayouts, elsewhere, shut);
+                run,
+                examines ? progress.examined : FinanceCommand.Advance.NOWHERE,
+                maxPayouts,
+                elsewhere,
+                shut,
+                ceiling);
     }
 
     void write(Encoder out, FeatureLevel level) {
@@ -177,6 +208,9 @@ public final class Sweep {
         if (level.atLeast(FeatureLevel.V0_7)) {
             out.flag(awaitsRecovered).number(recounted);
         }
+        if (level.atLeast(FeatureLevel.V0_8)) {
+            postponed.write(out.number(startedMs));
+        }
     }
 
     static Sweep read(Decoder in, FeatureLevel level) {
@@ -194,6 +228,10 @@ public final class Sweep {
         if (level.atLeast(FeatureLevel.V0_7)) {
             sweep.awaitsRecovered = in.flag();
             sweep.recounted = in.count();
+        }
+        if (level.atLeast(FeatureLevel.V0_8)) {
+            sweep.startedMs = in.number();
+            sweep.postponed.load(in);
         }
         return sweep;
     }

@@ -1,5 +1,6 @@
 package pay.tessaly.money.finance;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElseGet;
 
 import java.math.BigInteger;
@@ -32,7 +33,7 @@ import pay.tessaly.money.saga.Verdict;
 
 /** Carries out runs on one shard. A step's payouts and its new place are one commit, so no seller is paid twice. */
 public final class Sweeps implements Encodable {
-    private static final int MAX_STEP_ACCOUNTS = 4000;
+    static final int MAX_STEP_ACCOUNTS = 4000;
 
     static final BigInteger MAX_PAYOUT = BigInteger.valueOf(Split.MAX_AMOUNT);
     private static final BigInteger MAX_LISTED = BigInteger.valueOf(Long.MAX_VALUE);
@@ -56,6 +57,7 @@ public final class Sweeps implements Encodable {
     private final Payer payer;
     private final Holds holds;
     private final SellerRisk risk;
+    private final Dues dues;
 
     /** The id of the last restored cluster that this shard has been in, or 0. */
     private long restoredAs;
@@ -76,6 +78,11 @@ public final class Sweeps implements Encodable {
 
         this.payer = payer;
         this.holds = holds;
+        dues = new Dues(level, journal, holds, risk, open.values());
+    }
+
+    public Dues dues() {
+        return dues;
     }
 
     /** Oldest first. */
@@ -108,14 +115,30 @@ public final class Sweeps implements Encodable {
         return level.get().atLeast(FeatureLevel.V0_6);
     }
 
+    public boolean mayPostpone() {
+        return level.get().atLeast(FeatureLevel.V0_8);
+    }
+
+    /** @param startedMs the run's, on the shard that asks */
+    public Postponed.Waits waits(String run, String currency, long startedMs) {
+        Sweep own = open.get(run);
+        long older = open.values().stream()
+                .filter(each -> !each.equals(own) && each.currency().equals(currency) && each.startedMs < startedMs)
+                .mapToLong(each -> each.postponed.sum())
+                .sum();
+        Postponed waiting = own == null ? new Postponed() : own.postponed;
+        return new Postponed.Waits(older, waiting.sum(), waiting.least());
+    }
+
     private Parts parts(Sweep sweep, String seller) {
         return new Parts(this, sweep, seller, journal, payer, holds, risk);
     }
 
-    Reply start(String run, Terms terms) {
+    Reply start(String run, Terms terms, long nowMs) {
         if (!open.containsKey(run) && finished.find(run) == null) {
             Sweep sweep = new Sweep(run, terms, new Progress());
             sweep.progress.accounts = accounts().size();
+            sweep.startedMs = mayPostpone() ? nowMs : 0;
             sweep.awaitsRecovered = restoredAs != 0;
             open.put(run, sweep);
             fileIfOver(sweep);
@@ -131,10 +154,18 @@ public final class Sweeps implements Encodable {
             if (letsPartsWait() && !sweep.awaitsRecovered) {
                 List.copyOf(sweep.divided.keySet())
                         .forEach(seller -> parts(sweep, seller).drop(Fate.CANCELED));
+                cancelPostponed(sweep);
             }
             fileIfOver(sweep);
         }
         return Verdict.OK;
+    }
+
+    private void cancelPostponed(Sweep sweep) {
+        for (String seller : sweep.postponed.sellers()) {
+            skip(sweep, seller, Fate.CANCELED, sweep.postponed.of(seller));
+            sweep.postponed.remove(seller);
+        }
     }
 
     public boolean mustLearnOfRestore(long clusterId) {
@@ -169,6 +200,14 @@ public final class Sweeps implements Encodable {
         if (sweep.progress.examined + sweep.recounted == accounts.size()) {
             sweep.awaitsRecovered = false;
             List.copyOf(sweep.waiting).forEach(seller -> parts(sweep, seller).adoptOrGiveUp(nowMs, effects));
+            for (String seller : sweep.postponed.sellers()) {
+                if (parts(sweep, seller).adoptAll(0, nowMs, effects)) {
+                    sweep.postponed.remove(seller);
+                }
+            }
+            if (sweep.canceled) {
+                cancelPostponed(sweep);
+            }
             fileIfOver(sweep);
         }
         return Verdict.OK;
@@ -184,37 +223,40 @@ public final class Sweeps implements Encodable {
         ready.forEach(seller -> parts(sweep, seller).resume(step, nowMs, effects));
         int mostPending =
                 sweep.progress.examined == step.from() ? sweep.pending.size() + step.maxPayouts() - ready.size() : 0;
+        for (String seller : sweep.postponed.sellers()) {
+            long amount = sweep.postponed.of(seller);
+            if (!sweep.canceled && sweep.pending.size() < mostPending && sweep.fits(amount, step.ceiling())) {
+                sweep.postponed.remove(seller);
+                SellerAccounts next = requireNonNull(journal.balances().find(seller, sweep.currency()));
+                examine(sweep, next, Math.min(amount, dues.to(next, sweep.terms)), step, nowMs, effects);
+            }
+        }
         for (int left = MAX_STEP_ACCOUNTS;
                 left > 0 && sweep.hasAccountsLeft() && sweep.pending.size() < mostPending; ) {
             SellerAccounts next = accounts.get(sweep.progress.examined);
-            if (sweep.isShort(next.seller(), shortfall(sweep, next, step.elsewhere()))) {
+            long amount = step.ceiling() == FinanceCommand.Advance.NO_CEILING ? 0 : dues.toStart(next, sweep.terms);
+            boolean fits = amount == 0 || sweep.fits(amount, step.ceiling());
+            if (fits
+                    ? sweep.isShort(next.seller(), shortfall(sweep, next, step.elsewhere()))
+                    : sweep.postponed.isFull()) {
                 break;
             }
             sweep.progress.examined++;
             left -= next.costOfReading();
-            examine(sweep, next, step, nowMs, effects);
+            if (fits) {
+                examine(sweep, next, dues.to(next, sweep.terms), step, nowMs, effects);
+            } else {
+                sweep.postponed.add(next.seller(), amount);
+            }
         }
         fileIfOver(sweep);
         return Verdict.OK;
     }
 
-    /** What a run would make of one step's accounts, from this row on. Those whom it would pay count as pending. */
-    public Progress preview(Terms terms, int row) {
-        Progress step = new Progress();
-        step.accounts = accounts().size();
-        step.examined = row;
-        for (int left = MAX_STEP_ACCOUNTS; left > 0 && step.examined < step.accounts; ) {
-            SellerAccounts next = accounts().get(step.examined++);
-            left -= next.costOfReading();
-            long amount = dueTo(next, terms);
-            if (amount > 0) {
-                // A hold on all only makes a run wait.
-                step.count(
-                        holds.on(next.seller()).isEmpty() && !isBlocked(next.seller()) ? Fate.PENDING : Fate.HELD,
-                        amount);
-            }
-        }
-        return step;
+    /** Whether a step would get anywhere, if its payouts may add up to this amount. */
+    public boolean canAdvance(Sweep sweep, long amount) {
+        return (sweep.postponed.size() > 0 && sweep.postponed.least() <= amount)
+                || (sweep.hasAccountsLeft() && (!sweep.postponed.isFull() || affordable(sweep, amount, 1) > 0));
     }
 
     /** How many payouts the sweep's next step can start, up to {@code most}, before their sum would pass this amount. */
@@ -226,7 +268,7 @@ public final class Sweeps implements Encodable {
                 row++) {
             SellerAccounts next = accounts().get(row);
             left -= next.costOfReading();
-            long due = holds.stop(next.seller()) || isBlocked(next.seller()) ? 0 : dueTo(next, sweep.terms);
+            long due = dues.toStart(next, sweep.terms);
             if (due > 0 && due > spare) {
                 return count;
             }
@@ -236,20 +278,6 @@ public final class Sweeps implements Encodable {
         return most;
     }
 
-    /** 0 if a run with these terms passes over the accounts. */
-    private long dueTo(SellerAccounts accounts, Terms terms) {
-        BigInteger payable = accounts.totals().balance(Account.PAYABLE);
-        BigInteger minimum = BigInteger.valueOf(terms.minimum());
-        if (!accounts.currency().equals(terms.currency()) || payable.compareTo(minimum) <= 0) {
-            return 0;
-        }
-        SellerTerms own = risk.termsOf(accounts.seller());
-        BigInteger due = payable.subtract(BigInteger.valueOf(own.keepIn(terms.currency())));
-        return own.group().equals(terms.group()) && due.compareTo(minimum) > 0
-                ? due.min(MAX_PAYOUT).longValueExact()
-                : 0;
-    }
-
     /** What the shard must borrow before it can pay these accounts. An earlier run's parts for the seller would be taken over. */
     private List<Draw> shortfall(Sweep sweep, SellerAccounts accounts, Holdings elsewhere) {
         if (sweep.gateway().isRecorded()
@@ -257,8 +285,8 @@ public final class Sweeps implements Encodable {
                 || !journal.gatewayFunds().hasAllowances()) {
             return List.of();
         }
-        long amount = dueTo(accounts, sweep.terms);
-        if (amount == 0 || holds.stop(accounts.seller()) || isBlocked(accounts.seller())) {
+        long amount = dues.toStart(accounts, sweep.terms);
+        if (amount == 0) {
             return List.of();
         }
         Holdings funds = elsewhere.freeing(partsOf(accounts.seller(), sweep.currency()));
@@ -266,13 +294,18 @@ public final class Sweeps implements Encodable {
         return choice.shortfall(choice.fewestDraws());
     }
 
-    private boolean isBlocked(String seller) {
-        return risk.isBlocked(seller, risk.termsOf(seller));
+    private void skip(Sweep sweep, String seller, Fate why, long amount) {
+        sweep.progress.count(why, amount);
+        note(sweep, new Unpaid(seller, why, amount));
     }
 
     private void examine(
-            Sweep sweep, SellerAccounts accounts, FinanceCommand.Advance step, long nowMs, Effects effects) {
-        long amount = dueTo(accounts, sweep.terms);
+            Sweep sweep,
+            SellerAccounts accounts,
+            long amount,
+            FinanceCommand.Advance step,
+            long nowMs,
+            Effects effects) {
         String seller = accounts.seller();
         String id = Run.PAYOUT_PREFIX + sweep.run;
         if (letsPartsWait() && accounts.currency().equals(sweep.currency()) && payer.isUsed(Saga.key(seller, id))) {
@@ -284,18 +317,12 @@ public final class Sweeps implements Encodable {
         if (amount == 0) {
             return;
         }
-        if (holds.stop(seller)) {
-            sweep.progress.count(Fate.HELD, amount);
-            note(sweep, new Unpaid(seller, Fate.HELD, amount));
-        } else if (isBlocked(seller)) {
-            sweep.progress.count(Fate.IN_DEBT, amount);
-            note(sweep, new Unpaid(seller, Fate.IN_DEBT, amount));
-        } else if (payer.isUsed(Saga.key(seller, id))) {
-            sweep.progress.count(Fate.ID_TAKEN, amount);
-            note(sweep, new Unpaid(seller, Fate.ID_TAKEN, amount));
+        Fate bar = parts(sweep, seller).barTo(id);
+        if (bar != null) {
+            skip(sweep, seller, bar, amount);
         } else {
             dividing(seller, sweep.currency()).forEach(earlier -> earlier.drop(Fate.LATER_RUN));
-            long rest = letsPartsWait()
+            long rest = letsPartsWait() && amount == Split.MAX_AMOUNT
                     ? risk.withdrawable(seller, sweep.currency())
                                     .min(MAX_LISTED)
                                     .longValueExact()
@@ -423,7 +450,11 @@ public final class Sweeps implements Encodable {
     }
 
     private void fileIfOver(Sweep sweep) {
-        if (!sweep.progress.over && !sweep.hasAccountsLeft() && !sweep.awaitsRecovered && sweep.pending.isEmpty()) {
+        if (!sweep.progress.over
+                && !sweep.hasAccountsLeft()
+                && !sweep.awaitsRecovered
+                && sweep.pending.isEmpty()
+                && sweep.postponed.size() == 0) {
             sweep.progress.over = true;
             open.remove(sweep.run);
             finished.add(sweep.run, sweep.progress);

@@ -7,7 +7,7 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
-import pay.tessaly.money.finance.Sweeps;
+import pay.tessaly.money.finance.Dues;
 import pay.tessaly.money.finance.Terms;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.LegId;
@@ -72,8 +72,11 @@ public sealed interface LedgerQuery extends Encodable {
      */
     record Accounts(String currency, boolean onlyInDebt, int row, int limit) implements LedgerQuery {}
 
-    /** Gives what {@link Sweeps#preview} does. */
+    /** Gives what {@link Dues#preview} does. */
     record RunPreview(int row, Terms terms) implements LedgerQuery {}
+
+    /** Gives what {@link Dues#unreached} does. Since V0_8. */
+    record Unreached(int row, int end, int limit, Terms terms) implements LedgerQuery {}
 
     /** Gives what {@link RunPayouts#search} does. Since V0_5. */
     record PayoutsOfRun(String run, String currency, int row, int limit) implements LedgerQuery {}
@@ -132,7 +135,9 @@ public sealed interface LedgerQuery extends Encodable {
             case Accounts query ->
                 Reply.of(AccountPage.search(journal.balances().inOrderOpened(), query));
             case RunPreview(int row, Terms terms) ->
-                Reply.of(ledger.finance().sweeps().preview(terms, row));
+                Reply.of(ledger.finance().sweeps().dues().preview(terms, row));
+            case Unreached(int row, int end, int limit, Terms terms) ->
+                ledger.finance().sweeps().dues().unreached(terms, row, end, limit);
         };
     }
 
@@ -184,12 +189,15 @@ public sealed interface LedgerQuery extends Encodable {
             case Accounts(String currency, boolean onlyInDebt, int row, int limit) ->
                 out.number(32).text(currency).flag(onlyInDebt).number(row).number(limit);
             case RunPreview(int row, Terms terms) -> terms.write(out.number(33).number(row));
+            case Unreached(int row, int end, int limit, Terms terms) ->
+                terms.write(out.number(35).number(row).number(end).number(limit));
         }
     }
 
     static LedgerQuery read(Decoder in) {
         int tag = in.count();
         return switch (tag) {
+            case 35 -> new Unreached(in.count(), in.count(), in.count(), Terms.read(in));
             case 70 -> new DestinationOf(in.text());
             case 0 -> new SellerBalances(in.text());
             case 1 ->

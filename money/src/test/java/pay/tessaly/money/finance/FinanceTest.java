@@ -108,7 +108,7 @@ class FinanceTest {
         earn("declined", 200);
         earn("held", 300);
         desk.apply(new PlaceHold("held", "h", "why", "key"));
-        Progress preview = finance().sweeps().preview(TERMS, 0);
+        Progress preview = finance().sweeps().dues().preview(TERMS, 0);
         assertThat(List.of(preview.of(Fate.PENDING), preview.of(Fate.HELD)))
                 .containsExactly(tally(1, 200), tally(1, 300));
 

@@ -3,6 +3,7 @@ package pay.tessaly.simulation.finance;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,26 @@ class DividedRunTest {
         letTheBankPay();
         assertThat(shop.run("r")).isEqualTo("canceled 1500, canceled 1000");
         assertThat(shop.payoutsAt(2)).isEmpty();
+    }
+
+    @Test
+    void aSellerWhoLeavesTheGroupGetsNoFurtherPart() {
+        shop.call("PUT", "/v1/sellers/s/settings", "{'payout_group':'review'}");
+        letTheBankPay();
+        assertThat(shop.run("r")).isEqualTo("completed 1500, left_group 1000");
+        assertThat(shop.payoutsAt(2)).isEmpty();
+    }
+
+    @Test
+    void aCanceledRunListsOnlyWhatItWouldHavePaid() {
+        shop.call("PUT", "/v1/sellers/ann/settings", "{'payout_group':'weekly','keep':{'USD':300}}");
+        shop.call("PUT", "/v1/sellers/cy/settings", "{'payout_group':'weekly','keep':{'USD':5000}}");
+        List.of("ann", "bo", "cy").forEach(seller -> shop.sell(2, seller, 1000));
+        shop.call("PUT", "/v1/payout-holds/all", "{'reason':'r'}");
+        shop.call("PUT", "/v1/payout-runs/week", "{'currency':'USD','group':'weekly'}");
+        shop.call("POST", "/v1/payout-runs/week/cancel", "");
+        shop.time.passMs(5000);
+        assertThat(shop.run("week")).isEqualTo("canceled 0, canceled 700");
     }
 
     @Test

@@ -1,0 +1,84 @@
+package pay.tessaly.simulation.stripe;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.Shape;
+import pay.tessaly.simulation.world.Timeline;
+import pay.tessaly.simulation.world.World;
+import tools.jackson.databind.JsonNode;
+
+/** Stripe has the money of six small sellers available. That of a large one, who came first, is pending when a run starts. */
+class WaitingRunTest {
+    private static final long PENDING_MS = 60_000;
+
+    private final Timeline time = new Timeline(1, null);
+    private final World world =
+            new World(time, Shape.small(time).withNodes(3, 0).withReplicas(3, 3).withShards(1, 2));
+    private int orders;
+
+    @BeforeEach
+    void startRun() {
+        world.gateway().playStripe();
+        world.found();
+        world.gateway().setTerms("{\"pending_ms\": %d}".formatted(PENDING_MS));
+        sell("big", 50_000);
+        world.gateway().setTerms("{\"pending_ms\": 0}");
+        for (int seller = 0; seller < 6; seller++) {
+            sell("small" + seller, 1000);
+        }
+        world.gateway().setTerms("{\"pending_ms\": %d}".formatted(PENDING_MS));
+        call("PUT", "/v1/payout-runs/r", "{'currency':'USD'}");
+        time.passMs(10_000);
+    }
+
+    @Test
+    void eachRunEndsWhileTheLargeSellerGoesOnSelling() {
+        assertThat(run("r").at("/paid/count").asInt()).isEqualTo(6);
+        sell("big", 50_000);
+        call("PUT", "/v1/payout-runs/next", "{'currency':'USD'}");
+        time.passMs(5000);
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(Machine::start);
+        for (int sale = 0; sale < 8; sale++) {
+            time.passMs(PENDING_MS / 3);
+            sell("big", 50_000);
+        }
+        assertThat(summaryOf("r")).isEqualTo("completed, paid 50400, declined 0");
+        assertThat(summaryOf("next")).isEqualTo("completed, paid 45000, declined 0");
+    }
+
+    @Test
+    void aCancelListsTheSellerWhoWaits() {
+        call("POST", "/v1/payout-runs/r/cancel", "");
+        time.passMs(5000);
+        assertThat(summaryOf("r")).isEqualTo("canceled, paid 5400, declined 0");
+        assertThat(run("r/unpaid").path("unpaid"))
+                .hasToString("[{\"seller\":\"big\",\"reason\":\"canceled\",\"amount\":45000}]");
+    }
+
+    private void sell(String seller, long amount) {
+        call("PUT", "/v1/sellers/" + seller + "/destination", "{'account':'acct_m'}");
+        call(
+                "PUT",
+                "/v1/checkouts/c" + orders++ + "?wait=9",
+                "{'shopper':'u','currency':'USD','payment_method':'pm_card_visa','legs':[{'seller':'%s','amount':%d,'fee':%d}]}"
+                        .formatted(seller, amount, amount / 10));
+    }
+
+    private JsonNode run(String id) {
+        return world.client().get("/v1/payout-runs/" + id);
+    }
+
+    private String summaryOf(String id) {
+        JsonNode run = run(id);
+        return "%s, paid %s, declined %s"
+                .formatted(run.path("status").asString(), run.at("/paid/amount"), run.at("/declined/count"));
+    }
+
+    private void call(String method, String target, String json) {
+        world.client().await(method, target, json.replace('\'', '"'));
+    }
+}
