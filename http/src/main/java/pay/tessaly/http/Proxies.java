@@ -98,11 +98,12 @@ public final class Proxies extends ProxySelector {
         ofProperties.connectFailed(uri, proxy, failure);
     }
 
-    /** As in curl, the name in small letters wins. */
+    /** As in curl, the name in small letters wins, and an empty variable counts as unset. */
     private static String variable(Map<String, String> environment, String name) {
-        return environment
-                .getOrDefault(name, environment.getOrDefault(name.toUpperCase(Locale.ROOT), ""))
-                .strip();
+        String small = environment.getOrDefault(name, "").strip();
+        return small.isEmpty()
+                ? environment.getOrDefault(name.toUpperCase(Locale.ROOT), "").strip()
+                : small;
     }
 
     private static Setting parse(String variable, String url) {

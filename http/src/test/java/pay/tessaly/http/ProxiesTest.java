@@ -102,6 +102,17 @@ class ProxiesTest {
         assertThat(proxies.select(URI.create(url)).getFirst().type()).isEqualTo(expected);
     }
 
+    @Test
+    void anEmptyVariableHidesNoOther() {
+        var proxies = new Proxies(
+                Map.of("HTTP_PROXY", "proxy.test:3128", "http_proxy", "", "NO_PROXY", "shop.test", "no_proxy", " "),
+                standard);
+
+        assertThat(proxies.select(URI.create("http://partner.test")).getFirst().type())
+                .isEqualTo(Proxy.Type.HTTP);
+        assertThat(proxies.select(URI.create("http://shop.test"))).containsExactly(Proxy.NO_PROXY);
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"socks5://u:hunter2@proxy.test:1080", "https://proxy.test", "u:hunter2@proxy.test:99999"})
     void anUnusableProxyIsNamedWithoutItsPassword(String url) {

@@ -48,9 +48,10 @@ final class SpanExport {
         /** @param headers in the form of {@link #HEADERS_VARIABLE} */
         static Collector of(URI url, String headers) {
             Map<String, String> parsed = new LinkedHashMap<>();
+            // The possessive repeat takes no stack, however long a token is.
             for (String pair : headers.isBlank() ? new String[0] : headers.split(",")) {
                 NodeOptions.require(
-                        pair.matches(" *[\\w-]+ *=([ -$&-~]|%[2-7]\\p{XDigit})*"),
+                        pair.matches(" *[\\w-]+ *=(?:[ -$&-~]|%[2-7]\\p{XDigit})*+"),
                         HEADERS_VARIABLE + " must be NAME=VALUE pairs in printable ASCII, with commas between them");
                 String[] parts = pair.split("=", 2);
                 parsed.put(

@@ -7,6 +7,7 @@ import java.time.ZoneId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TimetableTest {
     private static final ZoneId PARIS = ZoneId.of("Europe/Paris");
@@ -28,6 +29,14 @@ class TimetableTest {
         assertThat(times.nextAfter(next.toEpochMilli() - 1)).isEqualTo(next.toEpochMilli());
         assertThat(times.lastTimeBy(next.toEpochMilli() - 1)).isEqualTo(one.toEpochMilli());
         assertThat(times.lastTimeBy(next.toEpochMilli())).isEqualTo(next.toEpochMilli());
+    }
+
+    @Test
+    @ExpectedToFail(value = "cron-refuses-sunday-to-thursday", withExceptions = IllegalArgumentException.class)
+    void aRangeOfDaysMayBeginOnSunday() {
+        long fridayMs = Instant.parse("2027-01-08T12:00:00Z").toEpochMilli();
+        assertThat(new Timetable("0 6 * * SUN-THU", PARIS).nextAfter(fridayMs))
+                .isEqualTo(Instant.parse("2027-01-10T05:00:00Z").toEpochMilli());
     }
 
     @Test
