@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `EitherStoreTest.aBackupsRestoreForgetsTheSpare`. The test of an address that 0.7.0 left has no test of its own.
+**Test.** `EitherStoreTest.aBackupsRestoreForgetsTheSpare`. No test covers an address that 0.7.0 has left.
