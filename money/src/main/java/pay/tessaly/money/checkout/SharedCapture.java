@@ -124,7 +124,8 @@ final class SharedCapture {
                 leg -> dispute < 0 ? 0 : share(leg, dispute).unwon,
                 leg -> balanceOf(leg).disputed(),
                 // The rest is ahead of its chargeback.
-                leg -> placesEarlyWins() ? unrefunded(leg) : 0);
+                leg -> placesEarlyWins() ? unrefunded(leg) : 0,
+                leg -> placesEarlyWins() ? checkout.soldCard(leg) : 0);
     }
 
     private boolean placesEarlyWins() {

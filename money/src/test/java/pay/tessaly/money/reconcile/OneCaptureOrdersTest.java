@@ -72,6 +72,17 @@ class OneCaptureOrdersTest {
     }
 
     @Test
+    void anEarlyWinGivesNoLegMoreThanItWasPaid() {
+        ReconciledShop shop = play(null, List.of("refund"));
+        shop.settle(Kind.REFUND, "r", Result.SUCCEEDED);
+        List.of("w10000", "d10000").forEach(event -> play(shop, event));
+        assertThat(shop.reconciliation().lateFacts(0, 2))
+                .hasSize(2)
+                .allSatisfy(fact ->
+                        assertThat(fact.legs()).containsExactly(new LegShare("a", 1000), new LegShare("b", 9000)));
+    }
+
+    @Test
     void whatIsUndoneLeavesTheReserveItsShare() {
         List<String> rules = List.of("sale<release", "sale<refund", "refund<failed");
         for (List<String> events : Orders.of("sale release refund failed d4000 w4000", rules)) {
