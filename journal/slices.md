@@ -42,6 +42,10 @@ We had guessed that taking over was the whole of it. The log of long turns found
 
 **An entry's bytes don't bound its cost.** A capture's outcome is 100 bytes, and rewrites a checkout of 50 legs. A fixed number of commands would have capped the sale, so `BatchLimit` goes by how long the last entry took.
 
+**What it costs the sale** is below what a shared machine let us measure. At 8,000 a second on three cores, a checkout took 339 and 407 µs of CPU before, and 382 and 412 µs after, in the order before, after, after, before. The added p99 was 66 and 76 ms before, and 69 and 105 ms after, so one run missed its 100 ms. The simulated gateway's own CPU varied by a quarter between those runs.
+
+`slow-gateway-node-down` at 10,000 a second on three cores didn't collapse. It had at most 176 unknown outcomes, a clean audit, and every payment final 20 s after the heal. It missed the last window's p99, with 408 ms against 250, on nodes that were 93 to 99% busy.
+
 ## Finding the rest
 
 A real node's `LongTurns` looks at each loop from another thread, so it also sees the sockets' work, and costs the loop one store a turn. It goes by CPU time, since a starved process has no task to blame.
