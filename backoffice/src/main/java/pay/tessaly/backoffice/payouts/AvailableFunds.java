@@ -95,7 +95,8 @@ final class AvailableFunds {
             nextReadMs = nowMs + pauseMs;
             pauseMs = Math.min(2 * pauseMs, MAX_PAUSE_MS);
         }
-        return allowed;
+        // Each reading gets one step all the same, which finds out whether those who wait are still owed as much.
+        return sweep.postponed().size() > 0 ? wanted : allowed;
     }
 
     /** For the step that {@link #allow} has just allowed. */

@@ -8,7 +8,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 
 /**
- * The sellers whom a sweep has passed because the provider had too little available. Each waits for the amount that was due then, so
+ * The sellers whom a sweep has passed because the provider had too little available. Each waits for no more than was due then, so
  * later sales can't keep it waiting. Since V0_8.
  */
 public final class Postponed implements Encodable {
@@ -44,7 +44,7 @@ public final class Postponed implements Encodable {
         return amounts.size() >= MAX_SELLERS;
     }
 
-    void add(String seller, long amount) {
+    void put(String seller, long amount) {
         amounts.put(seller, amount);
     }
 

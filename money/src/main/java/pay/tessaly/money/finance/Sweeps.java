@@ -221,6 +221,9 @@ public final class Sweeps implements Encodable {
         List<SellerAccounts> accounts = accounts();
         List<String> ready = step.elsewhere().gateways() == 0 ? List.of() : sweep.ready(step.shut(), step.maxPayouts());
         ready.forEach(seller -> parts(sweep, seller).resume(step, nowMs, effects));
+        if (!sweep.canceled) {
+            lowerPostponed(sweep, step, nowMs, effects);
+        }
         int mostPending =
                 sweep.progress.examined == step.from() ? sweep.pending.size() + step.maxPayouts() - ready.size() : 0;
         for (String seller : sweep.postponed.sellers()) {
@@ -246,11 +249,34 @@ public final class Sweeps implements Encodable {
             if (fits) {
                 examine(sweep, next, dues.to(next, sweep.terms), step, nowMs, effects);
             } else {
-                sweep.postponed.add(next.seller(), amount);
+                sweep.postponed.put(next.seller(), amount);
             }
         }
         fileIfOver(sweep);
         return Verdict.OK;
+    }
+
+    /**
+     * A seller may have been refunded, paid or held while they waited, and other runs leave their amount aside. Where they are too many
+     * for one step, its time chooses among them.
+     */
+    private void lowerPostponed(Sweep sweep, FinanceCommand.Advance step, long nowMs, Effects effects) {
+        List<String> sellers = sweep.postponed.sellers();
+        for (int seen = 0, left = MAX_STEP_ACCOUNTS; seen < sellers.size() && left > 0; seen++) {
+            String seller = sellers.get(Math.floorMod(nowMs + seen, sellers.size()));
+            SellerAccounts accounts = requireNonNull(journal.balances().find(seller, sweep.currency()));
+            left -= accounts.costOfReading();
+            long saved = sweep.postponed.of(seller);
+            // What is due leaves out all that is postponed. The seller keeps their place meanwhile.
+            sweep.postponed.put(seller, 0);
+            long due = Math.min(saved, dues.to(accounts, sweep.terms));
+            if (due > 0 && dues.barTo(seller, sweep.terms) == null) {
+                sweep.postponed.put(seller, due);
+            } else {
+                sweep.postponed.remove(seller);
+                examine(sweep, accounts, due, step, nowMs, effects);
+            }
+        }
     }
 
     /** Whether a step would get anywhere, if its payouts may add up to this amount. */

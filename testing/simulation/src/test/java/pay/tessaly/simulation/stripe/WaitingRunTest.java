@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
@@ -48,6 +50,18 @@ class WaitingRunTest {
         }
         assertThat(summaryOf("r")).isEqualTo("completed, paid 50400, declined 0");
         assertThat(summaryOf("next")).isEqualTo("completed, paid 45000, declined 0");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            /v1/checkouts/c0/refunds/r     | {'seller':'big','amount':50000} | []
+            /v1/sellers/big/payout-holds/h | {'reason':'fraud'}              | [held]
+            """)
+    void aRunDoesNotWaitForWhatItWouldNoLongerPay(String path, String body, String unpaid) {
+        call("PUT", path, body);
+        time.passMs(20_000);
+        assertThat(summaryOf("r")).isEqualTo("completed, paid 5400, declined 0");
+        assertThat(run("r/unpaid").findValuesAsString("reason")).hasToString(unpaid);
     }
 
     @Test
