@@ -29,6 +29,7 @@ import pay.tessaly.engine.recovery.PayoutGate;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.checkout.CheckoutCommand;
+import pay.tessaly.money.checkout.RestorationCommand;
 import pay.tessaly.money.checkout.Trace;
 import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.OperationRef;
@@ -89,16 +90,21 @@ public record PayoutOpening(GatewayLinks links, Function<Reactor, Gateways> gate
 
     private static void book(
             Exchange exchange, OperationRef ref, GatewayOperation shown, Set<OperationRef> booked, Runnable done) {
-        // A checkout finds its capture or reversal by itself, now that the search shows it.
-        if (shown.traceStatus() == Trace.Status.DECLINED
-                || !Set.of(OperationRef.Kind.PAYOUT, OperationRef.Kind.REFUND).contains(ref.kind())) {
+        Shard owner = exchange.placement().owner(ShardKinds.of(ref), ref.owner());
+        if (ref.kind() == OperationRef.Kind.CAPTURE) {
+            var again = new RestorationCommand.ReadAgain(ref.owner());
+            exchange.requireLevel(again.since());
+            exchange.write(owner, again, _ -> done.run());
+            return;
+        }
+        // A reversal's checkout was never sold, and finds it by itself now that the search shows it.
+        if (shown.traceStatus() == Trace.Status.DECLINED || ref.kind() == OperationRef.Kind.REVERSAL) {
             done.run();
             return;
         }
         Transfer taken = ref.kind() == OperationRef.Kind.PAYOUT
                 ? new LedgerCommand.PayOut(ref.owner(), ref.part(), shown.currency(), shown.amount())
                 : new CheckoutCommand.AskRefund(ref.owner(), ref.part(), "", shown.amount());
-        Shard owner = exchange.placement().owner(ShardKinds.of(ref), ref.owner());
         Runnable count = () -> {
             booked.add(ref);
             done.run();

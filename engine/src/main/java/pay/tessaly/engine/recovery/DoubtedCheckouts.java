@@ -136,6 +136,18 @@ final class DoubtedCheckouts {
         return isDoubted;
     }
 
+    /** A capture that was pending and hidden when the record was read gets its row only afterwards. */
+    private void onLostRow(String id, Movement row) {
+        var again = new RestorationCommand.ReadAgain(id);
+        if (!isLookingUp(id)
+                && row.type() == Movement.Type.CAPTURE
+                && shard.level().atLeast(again.since())
+                && shard.ownership().owns(id)
+                && findUnfinished(id) != null) {
+            leader.propose(again);
+        }
+    }
+
     /** A finished one is in no doubt, and only such a one can be evicted. */
     private @Nullable Saga findUnfinished(String id) {
         try {
@@ -157,9 +169,12 @@ final class DoubtedCheckouts {
     }
 
     /** The command that ends the doubt opens and settles many calls, so only those that it leaves open are taken over. */
-    void changed(String id) {
+    void changed(Saga saga) {
+        String id = saga.key();
         if (reading.contains(id)) {
             leader.later(0, () -> releaseIfKnown(id));
+        } else if (saga instanceof Checkout checkout && shard.restoration().doubts(checkout)) {
+            leader.later(0, () -> isLookingUp(id));
         }
     }
 
@@ -181,7 +196,7 @@ final class DoubtedCheckouts {
             List.copyOf(reading).forEach(this::releaseIfKnown);
         }
         if (lostRows == null) {
-            lostRows = new LostRows(feed.breaks(), this::isLookingUp);
+            lostRows = new LostRows(feed.breaks(), this::onLostRow);
         }
         hasAllRows = lostRows.readOn();
         readSome();

@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Breaks;
@@ -19,7 +19,7 @@ final class LostRows {
     static final int BREAKS_A_TURN = 2000;
 
     private final Breaks breaks;
-    private final Consumer<String> onCheckout;
+    private final BiConsumer<String, Movement> onRow;
     private final Map<String, IntList> byCheckout = new HashMap<>();
 
     /** Those that aren't captures, and so may make a balance too high. */
@@ -27,10 +27,10 @@ final class LostRows {
 
     private int readUpTo;
 
-    /** @param onCheckout gets the checkout of each row */
-    LostRows(Breaks breaks, Consumer<String> onCheckout) {
+    /** @param onRow gets each row with its checkout */
+    LostRows(Breaks breaks, BiConsumer<String, Movement> onRow) {
         this.breaks = breaks;
-        this.onCheckout = onCheckout;
+        this.onRow = onRow;
     }
 
     /** Reads some more. Returns whether that was all. */
@@ -42,7 +42,7 @@ final class LostRows {
             if (mayBeLost(found) && !checkout.isEmpty()) {
                 byCheckout.computeIfAbsent(checkout, _ -> new IntArrayList(2)).add(readUpTo);
                 losses.set(readUpTo, found.difference().either().type() != Movement.Type.CAPTURE);
-                onCheckout.accept(checkout);
+                onRow.accept(checkout, found.difference().either());
             }
         }
         return page.size() < BREAKS_A_TURN;

@@ -345,7 +345,7 @@ public final class Recovery implements Calls {
     @Override
     public void changed(Saga saga) {
         if (doubted != null) {
-            doubted.changed(saga.key());
+            doubted.changed(saga);
         }
         if (saga.isFinal()) {
             untraced.remove(saga.key());

@@ -1,5 +1,6 @@
 package pay.tessaly.money.checkout;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import pay.tessaly.base.Decoder;
@@ -13,6 +14,7 @@ import pay.tessaly.money.saga.Act;
 import pay.tessaly.money.saga.Decline;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Effects;
+import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Outcome;
@@ -129,6 +131,24 @@ public final class Restoration implements Encodable {
         return checkout;
     }
 
+    /** A call that is open is looked up by itself, and a checkout in doubt may have none under way. */
+    private Reply doubtAgain(String id, Context context) {
+        if (count > 0
+                && shard.isOpen(id)
+                && shard.find(id) instanceof Checkout checkout
+                && checkout.awaitsCaptureRequest()
+                && !doubts(checkout)) {
+            List<GatewayCall> open = new ArrayList<>();
+            checkout.forEachOpenCall(open::add);
+            if (open.isEmpty()) {
+                checkout.restores = count - 1;
+                checkout.hasReleasedForm = false;
+                shard.changed(checkout, context);
+            }
+        }
+        return Verdict.OK;
+    }
+
     /** Whether the fact that is being booked counts as having come after its checkout's end. */
     boolean takesFactsAsLate() {
         return takesFactsAsLate;
@@ -154,6 +174,7 @@ public final class Restoration implements Encodable {
             case RestorationCommand.AdoptAttempt found -> PaymentAttempts.adopt(found, shard, context);
             case RestorationCommand.Reallocate(ChargebackAllocation asked, long disputed) ->
                 shard.clawbacks().allocate(asked, true, disputed, context);
+            case RestorationCommand.ReadAgain(String id) -> doubtAgain(id, context);
             case RestorationCommand.Confirm(String id) -> confirm(id, context);
             case RestorationCommand.BookRefund refund -> book(refund, context);
             case RestorationCommand.RefundToSources refund -> shard.refunding().askWithoutCard(refund.asked(), context);

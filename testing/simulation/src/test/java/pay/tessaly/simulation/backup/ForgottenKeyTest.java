@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
@@ -88,13 +89,7 @@ class ForgottenKeyTest {
 
     @Test
     void aCaptureThatOnlyTheSearchCouldShowWaitsOnlyUntilThePayoutsAreOpened() {
-        Machine first = shop.world.machines().getFirst();
-        first.declare(new GatewayProfile(30_000, 2000, false, true));
-        first.kill();
-        first.start();
-        shop.world.time().passMs(20_000);
-        shop.order("c", Shop.MANUAL, "a");
-        shop.backUp();
+        backUpAHoldWithoutListedCaptures("a");
         restoreAndResume("{}");
         shop.post("c/confirm");
         shop.post("c/capture");
@@ -106,6 +101,49 @@ class ForgottenKeyTest {
 
         assertThat(shop.post("c/capture").text("status")).isEqualTo("completed");
         assertThat(capturesOfC()).isOne();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aHiddenCaptureThatTheListOrTheFeedShowsLaterIsNotMadeAgain(boolean isListed) {
+        backUpAHoldWithoutListedCaptures("a", "b");
+        shop.world.gateway().setWeather(WITH_BANK);
+        shop.post("c/legs/a/capture");
+        shop.restore(request -> request.target().matches("/v1/operations\\?.*:c:c:a.*") ? NOTHING : null);
+        shop.steps.promote();
+        shop.steps.await("can_resume");
+        assertThat(shop.post("c/legs/a/capture").status()).isEqualTo(409);
+        shop.world.time().passMs(70_000);
+        shop.steps.resumeSales("{}");
+        shop.steps.nameKnownGateways();
+        if (isListed) {
+            shop.world.gateway().intercept(_ -> null);
+            shop.steps.require(
+                    "pending",
+                    "{\"references\": [\"%s:c:c:a:1\"]}"
+                            .formatted(shop.world.placement().orElseThrow().clusterName()));
+        } else {
+            shop.world.time().passMs(400_000);
+        }
+        shop.steps.openPayouts();
+        shop.call("DELETE", "/v1/restore", "");
+
+        sellFor(5);
+        shop.postOnce("c/confirm");
+        shop.postOnce("c/legs/a/capture");
+        sellFor(40);
+
+        assertThat(capturesOfC()).isOne();
+    }
+
+    private void backUpAHoldWithoutListedCaptures(String... sellers) {
+        Machine first = shop.world.machines().getFirst();
+        first.declare(new GatewayProfile(30_000, 2000, false, true));
+        first.kill();
+        first.start();
+        shop.world.time().passMs(20_000);
+        shop.order("c", Shop.MANUAL, sellers);
+        shop.backUp();
     }
 
     private long capturesOfC() {
