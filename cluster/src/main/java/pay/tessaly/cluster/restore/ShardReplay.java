@@ -165,6 +165,8 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
     /** Every segment is read, but one that is in two stores needs no room. The new nodes evict the others by the usual rule. */
     private void evictOld(Base base, long baseEntry) {
         if (areOutlinesTooThin(baseEntry) || files.evictedUpTo() > base.tail().from()) {
+            // It rests on the history that goes, and this run may be interrupted before that is back.
+            disk.delete(file("replayed"));
             saveFetched(ShardFiles.START);
             files.deleteOutlines();
         }
@@ -263,6 +265,12 @@ public final class ShardReplay<M extends StateMachine> implements AutoCloseable 
                 disk,
                 file("fetched"),
                 new Encoder().number(cluster.names().clusterId()).number(upTo));
+    }
+
+    /** An earlier run may have fetched most of it, and the disk may have damaged that since. */
+    public void requireIntact() {
+        files.sync();
+        new ShardFiles(disk, shard.id()).requireIntact(historyEnd());
     }
 
     /** Leaves the shard, as it is now, in the work folder in a backup's form. */

@@ -35,17 +35,42 @@ public record ShardFiles(Disk disk, int shard, int assignment) {
         Disk.File file = disk.open(history());
         try {
             file.write(0, Format.HISTORY.header().array(), (int) START);
-            for (long position = Math.max(outlines().end(), segments().end()); position < historyEnd; ) {
-                byte[] records = source.recordsFrom(position);
-                int length = intactBytes(records, (int) Math.min(records.length, historyEnd - position), position);
-                file.write(position, records, length);
-                position += length;
-            }
+            forEachIntact(historyEnd, source, file::write);
             file.sync();
         } finally {
             file.close();
         }
         writeImage(image, historyEnd);
+    }
+
+    private interface Sink {
+        void take(long position, byte[] records, int length);
+    }
+
+    /** The records that follow the outlines and the segments. */
+    private void forEachIntact(long historyEnd, Source source, Sink sink) {
+        for (long position = Math.max(outlines().end(), segments().end()); position < historyEnd; ) {
+            byte[] records = source.recordsFrom(position);
+            int length = intactBytes(records, (int) Math.min(records.length, historyEnd - position), position);
+            sink.take(position, records, length);
+            position += length;
+        }
+    }
+
+    /** @throws CorruptException if an outline or a record is damaged */
+    public void requireIntact(long historyEnd) {
+        Outlines own = outlines();
+        for (long position = START;
+                position < own.end();
+                position = own.at(position).to()) {
+            var _ = own.fileAt(position);
+        }
+        Disk.File file = disk.open(history());
+        try {
+            forEachIntact(historyEnd, position -> file.read(position, PIECE_BYTES), (_, _, _) -> {});
+        } finally {
+            file.close();
+        }
     }
 
     /** Beside a history that is there already. */

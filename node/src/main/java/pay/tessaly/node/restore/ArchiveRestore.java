@@ -114,6 +114,7 @@ public final class ArchiveRestore {
             Source source = source();
             try (Replay<OfflineShard> replay = open(source, work)) {
                 replay.load(startOf(source, replay, true));
+                foreground.forEach(replay.shards(), ShardReplay::requireIntact);
                 return true;
             }
         });

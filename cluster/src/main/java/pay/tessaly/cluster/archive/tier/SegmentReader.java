@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import pay.tessaly.cluster.archive.layout.Ancestry;
 import pay.tessaly.cluster.archive.layout.Names;
@@ -83,14 +84,17 @@ public final class SegmentReader implements StoredSegments {
                         isSame ? keepSpare(spares, whole, records) : CompletableFuture.completedFuture(false));
     }
 
+    /** In this cluster's own folder. A cluster that was restored from a backup needs nothing else of the lost one's, which may be deleted. */
     private CompletableFuture<Boolean> keepSpare(ObjectStore store, StoredSegments.Part whole, byte[] records) {
         String name = nameOf(whole).under(new Names(view.clusterId()).spares(whole.shard()));
-        return gives(readFrom(store, Names::spares, whole), records)
+        Supplier<CompletableFuture<Boolean>> isKept =
+                () -> gives(store.get(name, nameOf(whole).offsetOf(whole.from()), records.length), records);
+        return isKept.get()
                 .exceptionally(_ -> false)
                 .thenCompose(isThere -> isThere
                         ? CompletableFuture.completedFuture(true)
                         : store.put(name, new Segment(whole.from(), records).toBytes())
-                                .thenCompose(_ -> gives(readFrom(store, Names::spares, whole), records)));
+                                .thenCompose(_ -> isKept.get()));
     }
 
     private static CompletableFuture<Boolean> gives(CompletableFuture<Optional<byte[]>> reading, byte[] records) {

@@ -11,6 +11,7 @@ import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
 import pay.tessaly.simulation.check.UnknownTransfers;
+import pay.tessaly.simulation.payments.UntracedOrders;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Timeline;
@@ -128,7 +129,7 @@ public final class Promotion extends RestoreScenario {
         steps.await("can_resume");
         captureLate();
         sell("charged-back", "disputed");
-        expect(put("/v1/checkouts/new", order("new")), "code", RestoreSteps.codeOfUntracedOrder(world));
+        expect(put("/v1/checkouts/new", order("new")), "code", UntracedOrders.codeIn(world));
         failedRequests.forEach((path, body) -> expect(put(path, body), "code", "never_made"));
         Violation.unless(put(PENDING, PAYOUT).isSuccess(), "the pending payout wasn't booked");
         steps.require("book", "");

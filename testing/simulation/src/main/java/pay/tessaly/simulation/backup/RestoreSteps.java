@@ -16,7 +16,7 @@ import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
 
 /** What an operator does with a backup. */
-public record RestoreSteps(World world) {
+record RestoreSteps(World world) {
     private static final long PATIENCE_MS = 120_000;
 
     /** Starts the machines, which must be stopped, on a copy of the backup. */
@@ -85,11 +85,6 @@ public record RestoreSteps(World world) {
             Violation.unless(world.time().nowMs() < untilMs, "%s never ended: %s", step, reply);
         } while (reply.number(count) > 0);
         return reply;
-    }
-
-    /** The refusal of an order that the gateway doesn't show. Keys of under an hour may be gone by the time that it is made again. */
-    public static String codeOfUntracedOrder(World world) {
-        return world.gateway().playsProvider() || world.shape().keyTtlMs() < 3_600_000 ? "not_shown" : "never_made";
     }
 
     Reply resume(String body) {

@@ -21,7 +21,6 @@ import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
-import pay.tessaly.simulation.backup.RestoreSteps;
 import pay.tessaly.simulation.world.CardGateway;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Scenario;
@@ -169,7 +168,7 @@ public final class FailingOver implements Scenario {
             if (inRound != round) {
                 return;
             }
-            if (!reply.text("code").equals(RestoreSteps.codeOfUntracedOrder(world))) {
+            if (!reply.text("code").equals(UntracedOrders.codeIn(world))) {
                 see(sale, reply);
             }
             if (FINAL.contains(reply.text("status"))) {

@@ -21,7 +21,6 @@ import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.money.checkout.PaymentAttempts;
-import pay.tessaly.simulation.backup.RestoreSteps;
 import pay.tessaly.simulation.record.Resource;
 import pay.tessaly.simulation.world.CardGateway;
 import pay.tessaly.simulation.world.Reply;
@@ -130,11 +129,10 @@ public final class OtherCards implements Scenario {
                 return;
             }
             Violation.unless(
-                    reply.isSuccess()
-                            || (hasLostHistory && reply.text("code").equals(RestoreSteps.codeOfUntracedOrder(world))),
+                    reply.isSuccess() || (hasLostHistory && reply.text("code").equals(UntracedOrders.codeIn(world))),
                     "an order failed: %s",
                     reply);
-            if (reply.text("code").equals("not_shown")) {
+            if (world.gateway().playsProvider() && reply.text("code").equals("not_shown")) {
                 forget(visit);
             }
             if (Resource.isFinal(reply)) {

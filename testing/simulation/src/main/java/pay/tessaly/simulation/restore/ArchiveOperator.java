@@ -44,6 +44,10 @@ public final class ArchiveOperator implements Foreground {
         work = MemoryDisk.spare(time);
     }
 
+    public Disk work() {
+        return work;
+    }
+
     public Restored drill() {
         long id = newClusterId();
         time.trace(() -> "a drill begins");

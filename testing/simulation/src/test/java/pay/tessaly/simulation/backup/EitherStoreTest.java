@@ -1,11 +1,15 @@
 package pay.tessaly.simulation.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.fail;
 
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.host.CorruptException;
+import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.simulation.restore.ArchiveOperator;
 import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.Machine;
@@ -121,8 +125,48 @@ class EitherStoreTest {
         }
 
         @Test
-        void aBackupsRestoreForgetsTheSpare() {
+        void aDamagedCacheIsFoundBeforeTheSeal() {
+            storeNewBase();
+            operator.drill();
+            Disk.File cached = operator.work().open("shards/1/history");
+            cached.write(900, new byte[20], 20);
+            cached.close();
+
+            assertThatThrownBy(() -> operator.takeOver(() -> fail("it was sealed")))
+                    .isInstanceOf(CorruptException.class);
+        }
+
+        /** Release 0.7 left no file {@code outlined}. */
+        @Test
+        void aCacheThatIsFetchedAnewSurvivesAnInterruption() {
             evict();
+            storeNewBase();
+            world.machines().forEach(Machine::kill);
+            operator.drill();
+            operator.work().delete("shards/1/outlined");
+            String oldest = objectsIn("/history/1/").getFirst();
+            byte[] withheld = store.objects().remove(oldest);
+            Runnable reconnect = spare.cutOff(_ -> true);
+            assertThatThrownBy(() -> operator.takeOver(() -> fail("it was sealed")))
+                    .isInstanceOf(RuntimeException.class);
+            store.objects().put(oldest, withheld);
+            reconnect.run();
+
+            assertRestoresAll();
+        }
+
+        @Test
+        void aRestoredBackupMakesSecondCopiesOfItsOwn() {
+            evict();
+            restoreABackup();
+
+            evict();
+
+            String oldest = store.objects().ceilingKey(ownFolder() + "/history/1/");
+            assertThat(spare.objects()).containsKey(oldest.replace("/history/", "/spare/"));
+        }
+
+        private void restoreABackup() {
             Copier copier = new Copier(world);
             copier.start();
             time.passUntil(() -> copier.count() > 0, 60_000);
@@ -130,6 +174,12 @@ class EitherStoreTest {
             world.machines().forEach(Machine::kill);
             restore.run();
             Enabling.atOnce(world);
+        }
+
+        @Test
+        void aBackupsRestoreForgetsTheSpare() {
+            evict();
+            restoreABackup();
 
             Reply reply = shop.call("PUT", Enabling.PATH + "/keep-local", "{\"bytes\": 0}");
 
