@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -86,6 +88,10 @@ public final class HttpGateway implements Gateway {
     private final List<Reader> readers = OperationRef.Kind.ALL.stream()
             .map(kind -> new Reader(kind, Runnable::run))
             .toList();
+
+    /** The authorizations whose last read lacked their captures. */
+    private final Set<String> readUnlisted = new HashSet<>();
+
     private boolean listsCaptures = true;
     private long loggedAtNs = System.nanoTime() - LOG_EVERY_NS;
 
@@ -284,14 +290,17 @@ public final class HttpGateway implements Gateway {
             return GatewayResult.Nothing.MISMATCH;
         }
         if (!JsonValue.parse(authorization).field("captures").is(JsonValue.Kind.ARRAY)) {
-            // It may mean that there are none, or that the adapter never lists any.
-            if (listsCaptures) {
+            // It may mean that there are none, or that the adapter never lists any. Once, it may be a proxy's answer to
+            // another request.
+            if (listsCaptures && !readUnlisted.add(call.subject())) {
                 LOG.warn(
                         "an authorization lacks the array `captures`, which lists_captures promises, so captures in doubt are searched for until this node restarts");
+                listsCaptures = false;
+                readUnlisted.clear();
             }
-            listsCaptures = false;
             return GatewayResult.Nothing.NO_ANSWER;
         }
+        readUnlisted.remove(call.subject());
         String reference = references.reference(call.ref());
         return pick(
                 call,

@@ -213,7 +213,8 @@ public final class WaitingShoppers {
 
     private void looked(Attempt attempt, boolean over) {
         due.remove(attempt);
-        if (!over) {
+        // It may have ended long before its read did, and have left the disk.
+        if (!over && orchestrator.isInMemory(attempt.id)) {
             dispatcher.leader().propose(new CheckoutCommand.Signal(attempt.id, CheckoutCommand.Action.LOOK_LATER));
         }
     }

@@ -90,16 +90,20 @@ class HttpGatewayTest {
     }
 
     @Test
-    void capturesAreSearchedForOnceAnAuthorizationLacksTheirList() {
+    void capturesAreSearchedForOnceAnAuthorizationLacksTheirListTwice() {
         Response unlisted = answer(200, "{\"id\": \"op_hold\", \"operations\": []}");
 
         ask(unlisted, (gateway, then) -> {
             gateway.lookUp(CALL, first -> assertThat(first).isEqualTo(NO_ANSWER));
+            assertThat(gateway.profile().listsCaptures()).isTrue();
+            gateway.lookUp(CALL, second -> assertThat(second).isEqualTo(NO_ANSWER));
             assertThat(gateway.profile().listsCaptures()).isFalse();
             gateway.lookUp(CALL, then);
         });
 
-        assertThat(targets).containsExactly("/v1/operations/op_hold", "/v1/operations?reference=t:c:c:s:1");
+        assertThat(targets)
+                .containsExactly(
+                        "/v1/operations/op_hold", "/v1/operations/op_hold", "/v1/operations?reference=t:c:c:s:1");
     }
 
     @Test

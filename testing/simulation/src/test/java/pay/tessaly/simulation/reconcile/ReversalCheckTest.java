@@ -40,7 +40,8 @@ class ReversalCheckTest {
         assertThat(ended.path("status").asString()).isEqualTo("compensated");
 
         world.machines().forEach(machine -> machine.setWallErrorMs(0));
-        time.passMs(1100);
+        // This leaves a whole period of the feed's reader before the clocks are back where they were.
+        time.passMs(600);
         OperationRecord reversal = world.gateway().operations().stream()
                 .filter(each -> each.type() == OperationType.REFUND)
                 .findFirst()
