@@ -42,6 +42,7 @@ plant payout-reads-old-sales two-gateways:1 journal/GatewayFunds 'seller != null
 
 # Files that are mended from a peer's.
 plant peers-outline-trusted mended-files:1 store/AbsentRecords '&& !stored.outlines().isAhead(listing.outline())' ''
+plant own-outline-unstamped mended-files:13 store/OutlineMaker 'outlines().stamped(made)' made
 plant index-never-scrubbed mended-files:10 store/Scrubber 'check(indexFrom, STEP_BYTES)' 'check(indexFrom, 0)'
 plant checkpoint-never-scrubbed mended-files:10 store/ShardStore '!isIntact && !saving' 'false && !saving'
 plant damaged-passes-for-current mended-files:10 replica/Replica 'mayTell &&' 'false &&'

@@ -15,8 +15,8 @@ import pay.tessaly.base.ShardHistory;
  * are known when they are fetched. Its file has a table of pages, and then compressed listings of the records.
  *
  * @param digest the sealed segment's, so that a backup which has that needn't fetch it again. It is 0 in the old form
- * @param asOf its <b>stamp</b>: no command after this entry needs a record that it lacks, but an earlier one may. An outline is stamped
- *     when it leaves the replica that made it. Until then this is empty, since that replica applies no earlier command again
+ * @param asOf its <b>stamp</b>: no command after this entry needs a record that it lacks, but an earlier one may. It is empty in a file
+ *     that a restore or a release before 0.8 has made, until that goes to a peer
  */
 record Outline(Form form, long digest, List<Page> pages, LogPosition asOf) {
     /** A file's table lies within so many first bytes. */

@@ -51,7 +51,7 @@ public final class OutlineMaker {
                     byte[] records = from < reach ? file.get().recordsReaching(from, reach, upTo) : new byte[0];
                     boolean isDue = records.length > 0 && from + records.length <= rule.pinnedFrom();
                     if (isDue) {
-                        outlines().put(outlines().make(thinForm(), segmentBytes, from, records, leaving(rule)), false);
+                        put(outlines().make(thinForm(), segmentBytes, from, records, leaving(rule)));
                     }
                     return isDue;
                 },
@@ -82,7 +82,7 @@ public final class OutlineMaker {
                 damage -> report(damage, then));
     }
 
-    /** The new file has no stamp, so a checkpoint must have passed the old one's. */
+    /** The new file gets the checkpoint's entry for its stamp, so that must have passed the old one's. */
     private boolean mayThin(Outline outline, Evictable rule) {
         return outline.to() <= rule.pinnedFrom() && outlines().isBehindCheckpoint(outline);
     }
@@ -98,8 +98,13 @@ public final class OutlineMaker {
         Predicate<Item> leaves = leaving(rule);
         Set<Long> leaving = positionsOf(listed.stream().map(Item::fork).filter(leaves));
         if (dropsKeys || leaving.size() > LEAST_LEAVING_SHARE * listed.size()) {
-            outlines().put(outlines().thinned(outline, thinForm(), item -> leaving.contains(item.position())), false);
+            put(outlines().thinned(outline, thinForm(), item -> leaving.contains(item.position())));
         }
+    }
+
+    /** Each file is stamped, since a copy of the folder may put it beside an earlier checkpoint. */
+    private Outline put(byte[] made) {
+        return outlines().put(outlines().stamped(made), false);
     }
 
     private Stream<Item> itemsOf(Outline outline) {
@@ -154,7 +159,7 @@ public final class OutlineMaker {
                 records -> jobs.attempt(
                         () -> {
                             byte[] made = outlines().make(form, segmentBytes, outline.from(), records, leaves.get());
-                            return outlines().put(Outline.stamped(made, asOf), false);
+                            return put(Outline.stamped(made, asOf));
                         },
                         _ -> then.run(),
                         damage -> report(damage, () -> onFailure.accept(String.valueOf(damage.getMessage())))),

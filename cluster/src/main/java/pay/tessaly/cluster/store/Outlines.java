@@ -114,7 +114,7 @@ final class Outlines {
         applied = entries;
     }
 
-    /** Whether it is a peer's, and may lack records that the next commands need. */
+    /** Whether it may lack records that the next commands need, as a peer's may, or one that was copied later than the checkpoint. */
     boolean isAhead(Outline outline) {
         return !isBehindCheckpoint(outline) && !applied.includes(outline.asOf());
     }
@@ -124,7 +124,7 @@ final class Outlines {
         return outline.asOf().equals(LogPosition.EMPTY) || checkpointed.includes(outline.asOf());
     }
 
-    /** For a peer. */
+    /** With the checkpoint's entry, unless it has a stamp. */
     byte[] stamped(byte[] file) {
         return Outline.stamped(file, checkpointed.end());
     }

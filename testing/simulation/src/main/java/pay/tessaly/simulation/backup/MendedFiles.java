@@ -9,6 +9,7 @@ import pay.tessaly.simulation.split.Censor;
 import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.Client;
 import pay.tessaly.simulation.world.Machine;
+import pay.tessaly.simulation.world.MemoryDisk;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Timeline;
 import pay.tessaly.simulation.world.Violation;
@@ -22,8 +23,8 @@ import pay.tessaly.simulation.world.World;
 public final class MendedFiles implements Scenario {
     private static final List<String> KINDS = List.of("outlines", "index", "segments", "history", "checkpoint");
 
-    /** Each kind is damaged and lost, and three more stories follow. */
-    public static final int COUNT = 2 * KINDS.size() + 3;
+    /** Each kind is damaged and lost, and four more stories follow. */
+    public static final int COUNT = 2 * KINDS.size() + 4;
 
     private static final List<Integer> SHARDS = List.of(1, 2);
 
@@ -57,9 +58,10 @@ public final class MendedFiles implements Scenario {
     public void inspect() {
         int story = Math.floorMod(time.seed(), COUNT);
         switch (COUNT - story) {
-            case 1 -> replaceThePeersOfADamagedIndex();
-            case 2 -> restartAllWhileOneLacksItsIndex();
-            case 3 -> damageWhatNobodyReads();
+            case 1 -> startOnASlowCopy();
+            case 2 -> replaceThePeersOfADamagedIndex();
+            case 3 -> restartAllWhileOneLacksItsIndex();
+            case 4 -> damageWhatNobodyReads();
             default -> mendAmidCommands(KINDS.get(story / 2), story % 2 == 0);
         }
         orders.await(
@@ -68,14 +70,38 @@ public final class MendedFiles implements Scenario {
         orders.readOrders();
     }
 
-    /** The node stops just after the commands, so it has them only in its log, and must apply them again. */
     private void mendAmidCommands(String kind, boolean isLost) {
+        Machine victim = killAmidCommands(kind.equals("segments"));
+        List<String> files = filesOf(victim, kind);
+        Violation.unless(!files.isEmpty(), "%s has no %s", victim, kind);
+        files.forEach(isLost ? victim.disk()::lose : name -> flipLastBit(victim, name));
+        orders.sellNew(20);
+        time.passMs(THINNED_MS);
+        startAndCompare(victim);
+    }
+
+    /** A copy of a running node's folder takes its checkpoints and its log first, and the histories' files once the outlines are thinned. */
+    private void startOnASlowCopy() {
+        Machine victim = killAmidCommands(false);
+        MemoryDisk earlier = victim.disk().copyAsRead();
+        victim.start();
+        orders.sellNew(20);
+        time.passMs(THINNED_MS);
+
+        victim.replaceDisk(earlier.copyFiles(
+                name -> name.matches("shards/[12]/(history|index|outlines|segments).*"),
+                victim.disk().copyAsRead()));
+        startAndCompare(victim);
+    }
+
+    /** The node stops just after the commands, so it has them only in its log, and must apply them again. */
+    private Machine killAmidCommands(boolean keepsSegments) {
         long dueMs = time.nowMs() + DUE_S * 1000L;
         for (int number = 0; number < WAITING; number++) {
             sellWaiting(number, Instant.ofEpochMilli(Timeline.EPOCH_MS + dueMs));
         }
         orders.sellNew(60);
-        if (kind.equals("segments")) {
+        if (keepsSegments) {
             world.store().refuseWrites(name -> name.contains("/spare/"));
         }
         archive.keepNothingLocal();
@@ -89,12 +115,10 @@ public final class MendedFiles implements Scenario {
         time.passMs(time.between(200, 1500));
 
         victim.kill();
-        List<String> files = filesOf(victim, kind);
-        Violation.unless(!files.isEmpty(), "%s has no %s", victim, kind);
-        files.forEach(isLost ? victim.disk()::lose : name -> flipLastBit(victim, name));
-        orders.sellNew(20);
-        time.passMs(THINNED_MS);
+        return victim;
+    }
 
+    private void startAndCompare(Machine victim) {
         victim.start();
         sampleFor(victim, 3000);
         orders.sellNew(3);

@@ -14,6 +14,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Pieces;
 import pay.tessaly.cluster.host.Disk;
@@ -124,6 +125,18 @@ public final class MemoryDisk implements Disk {
         MemoryDisk copy = copy();
         copy.identities.replaceAll((_, _) -> ++copy.lastIdentity);
         return copy;
+    }
+
+    /** What a slow {@code cp} makes, which comes to the files with these names only when the disk has become the later one. */
+    public MemoryDisk copyFiles(Predicate<String> names, MemoryDisk later) {
+        MemoryDisk copy = copy();
+        copy.files.keySet().removeIf(names);
+        copy.identities.keySet().removeIf(names);
+        later.files.keySet().stream().filter(names).forEach(name -> {
+            copy.files.put(name, requireNonNull(later.files.get(name)).copy());
+            copy.identities.put(name, 0L);
+        });
+        return copy.copyFiles();
     }
 
     /** Like {@link #copy}, with what only the page cache has. */
