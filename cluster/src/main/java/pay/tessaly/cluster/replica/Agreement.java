@@ -29,7 +29,7 @@ import pay.tessaly.cluster.store.ShardStore;
 
 /**
  * Keeps a replica whose history differs from a peer's from leading, and from being copied, unless it is proved right. It compares the
- * two when a {@link Tally} gives reason to, and once at each start below V0_8, since earlier releases never did.
+ * two when a {@link Tally} or a {@link Seam} gives reason to, and once at each start below V0_8, since earlier releases never did.
  *
  * <p>The log isn't in doubt, so such a replica still votes and stores entries. One that is proved wrong sets its state aside, and
  * copies a right one. Nothing here counts replicas, since most of them may be copies of a wrong one.
@@ -158,6 +158,11 @@ final class Agreement {
 
     void onTally(int peer, Tally tally) {
         heard.put(peer, tally);
+    }
+
+    /** A copy has met other records at its {@link Seam}. */
+    void onFork(long position) {
+        peers().forEach(peer -> doubts.merge(peer, position, Math::min));
     }
 
     void tell(PeerLink link) {

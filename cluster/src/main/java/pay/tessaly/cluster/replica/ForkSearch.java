@@ -55,6 +55,23 @@ final class ForkSearch {
         narrow();
     }
 
+    /** The same for a peer that is ahead. If that has this history's last record, the rest is left {@link End#UNREAD}. */
+    void startAtLastRecord() {
+        store.recordStarts().upTo(ownEnd - 1, last -> {
+            if (last.isEmpty()) {
+                done.accept(new Result(End.UNREAD, Records.START));
+                return;
+            }
+            compare(last.getAsLong(), result -> {
+                if (result.position >= ownEnd) {
+                    done.accept(result);
+                } else {
+                    start(ownEnd);
+                }
+            });
+        });
+    }
+
     private void narrow() {
         long gap = unsharedAt - sharedAt;
         if (gap <= NEAR_BYTES) {

@@ -4,9 +4,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,6 +45,8 @@ final class Import {
     private final FeatureLevel level;
     private final boolean takesFiles;
     private final Consumer<@Nullable Snapshot> done;
+    private final LongConsumer onFork;
+    private final Seam seam = new Seam();
     private final List<byte[]> unwritten = new ArrayList<>();
     private long copiedUpTo;
     private long writingUpTo;
@@ -55,7 +59,8 @@ final class Import {
 
     /**
      * @param paced false if the shard is short of a replica that only this copy holds back
-     * @param done given null if the peer stopped answering
+     * @param onFork given where the two histories part, if they do
+     * @param done given null after that, or if the peer stopped answering
      */
     Import(
             Reactor reactor,
@@ -64,6 +69,7 @@ final class Import {
             ShardStore store,
             long copiedUpTo,
             boolean paced,
+            LongConsumer onFork,
             Consumer<@Nullable Snapshot> done) {
         loop = reactor.loop();
         pacer = new CopyPacer(paced);
@@ -76,6 +82,7 @@ final class Import {
         this.copiedUpTo = Math.max(copiedUpTo, store.startCopy());
         writingUpTo = this.copiedUpTo;
         fetchedUpTo = this.copiedUpTo;
+        this.onFork = onFork;
         this.done = done;
     }
 
@@ -94,12 +101,13 @@ final class Import {
                 done.accept(null);
             }
         }));
+        seam.compare(store, source);
     }
 
     /** They take the place of their segments. Those that two stores aren't known to have are left to a {@link Refill}. */
     private void copyOutlines() {
         if (!isTiered) {
-            copyFiles();
+            copyIfSeamFits();
             return;
         }
         long askedMs = loop.nowMs();
@@ -118,8 +126,25 @@ final class Import {
                     copiedUpTo = Math.max(copiedUpTo, store.cold().outlinedEnd());
                     writingUpTo = copiedUpTo;
                     fetchedUpTo = copiedUpTo;
-                    copyFiles();
+                    copyIfSeamFits();
                 })));
+    }
+
+    /** What is outlined may be evicted, and a copy never waits for the store. */
+    private void copyIfSeamFits() {
+        seam.tellFork(store.cold().outlinedEnd() < store.startCopy(), ifAnswered((OptionalLong fork) -> {
+            if (fork.isEmpty()) {
+                copyFiles();
+                return;
+            }
+            LOG.warn(
+                    "the replica of shard {} at {} has other records from byte {} on, so nothing is copied",
+                    source.shard(),
+                    source.address(),
+                    fork.getAsLong());
+            onFork.accept(fork.getAsLong());
+            done.accept(null);
+        }));
     }
 
     /** Outlines have no keys, so an index that isn't copied could only be built by fetching their segments. */

@@ -375,7 +375,8 @@ final class Replica {
 
     private void startImport(String address) {
         custody.reclaim();
-        running = new Import(reactor, id, address, store, copiedUpTo, isMovingIn(), this::onImported);
+        running =
+                new Import(reactor, id, address, store, copiedUpTo, isMovingIn(), agreement::onFork, this::onImported);
         running.start();
     }
 

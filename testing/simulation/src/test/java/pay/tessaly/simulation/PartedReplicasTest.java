@@ -93,6 +93,25 @@ class PartedReplicasTest {
         requireMended(books, wrong);
     }
 
+    /** It stops as soon as it has erred, and comes back so far behind that no tally has a stretch in common with its own. */
+    @ParameterizedTest
+    @MethodSource("seeds")
+    void aWrongReplicaThatIsBehindIsReplacedAndNotAddedTo(long seed) {
+        PartedBooks books = new PartedBooks(seed, FeatureLevel.LATEST, 3, Mistake.MISSES_SALES);
+        Machine behind = books.ledgerHosts().getLast();
+        books.whileWrong(List.of(behind), books::releaseAll);
+        books.sellAndRelease("bob");
+        books.time.passMs(300);
+        behind.kill();
+        for (int sale = 0; sale < 100; sale++) {
+            books.sellAndRelease("bob");
+        }
+        behind.start();
+        books.time.passMs(NOTICED_MS);
+
+        requireMended(books, List.of(behind));
+    }
+
     @Test
     void aRightReplicaThatCannotLoadStillKeepsTheWrongOnesFromLeading() {
         PartedBooks books = new PartedBooks(1, FeatureLevel.V0_7, 3, Mistake.MISSES_SALES);
