@@ -42,6 +42,7 @@ Setting it aside takes its log too, so wrong replicas go one at a time, and only
 
 - **A peer that lags first counted as agreeing.** After all nodes had restarted, the right replicas had yet to apply the releases, and the wrong one led.
   That failed 6 of 96 simulated upgrades. A peer must now have applied as much of the log, or have matched beyond the old end of the history.
+- **Tallies miss a replica that is far behind.** So [each copy first checks](bugs/slow-copy-parts-a-replica.md) that its source has the replica's last record.
 - **We took the log for clean.** But a wrong leader commits positions of its own history: reconciliation's progress, and how far releases were told. Every
   right leader then broke an invariant and stepped down, for ever. Both now go back to the start of the record there. Reconciliation may meet a
   payout twice, which shows as a break.

@@ -26,7 +26,7 @@ Only the bold row was built. The others were ruled out by reading the code, so t
 | Its table, in a new version of the format | That must wait for the cluster's level. A rolling upgrade is just when replicas fall behind and copy |
 | **Its header, after the version** | The checksum covers it, and every release skips what follows the version. So it holds at any level, and a node can still go back to 0.7.0 |
 
-The sender stamps a file that has none with its checkpoint's entry, since each rule that it has used is older. A stamp stays true while the records stay the same, so it is passed on unchanged.
+A replica stamps each file that it makes with its checkpoint's entry, since each rule that it has used is older. It does the same when it sends one that has no stamp. A stamp stays true while the records stay the same, so it is passed on unchanged.
 A node of 0.7.0 sends none, and the taker then asks it how far its log has come.
 
 A stamp has the entry's term too. If a forced start gives that entry up, no later log includes it, and the outline is never trusted.
@@ -34,10 +34,12 @@ A stamp has the entry's term too. If a forced start gives that entry up, no late
 ## When a stamp is reached
 
 A follower goes by its durable checkpoint, since it applies lazily on another thread and may replay. A leader goes by its log, so that its searches and lists don't fetch what it has passed.
-An outline is thinned again, and so loses its stamp, only once a checkpoint has passed that.
+An outline is thinned again, and so gets a new stamp, only once a checkpoint has passed that.
 
 ## Wrong guesses
 
 **That one position would do for both.** A leader could then have thinned an outline, and replayed older commands over it after a crash.
+
+**That a replica's own outlines need no stamp.** A [slow copy of its folder](bugs/slow-copy-parts-a-replica.md) puts them beside an earlier checkpoint.
 
 **That comparing the replicas at the end would find the bug.** The suite passed 13 seeds with the fix taken out. The wrong replay wrote no records, so a copy of the state healed it within a second. The suite now samples the replica every 10 ms as it returns.

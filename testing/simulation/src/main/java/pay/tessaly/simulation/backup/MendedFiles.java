@@ -189,7 +189,12 @@ public final class MendedFiles implements Scenario {
                 "leaders without the node that lacks its index");
         orders.sellNew(20);
         // The ledger may have evicted nothing yet, and then finds its keys on its own disk.
-        Violation.unless(victim.inspect(SHARDS.getFirst()) == null, "%s had an index too soon for this story", victim);
+        int checkouts = SHARDS.getFirst();
+        Violation.unless(
+                victim.inspect(checkouts) == null
+                        && filesOf(victim, "index").stream().noneMatch(name -> name.startsWith("shards/" + checkouts)),
+                "%s had an index too soon for this story",
+                victim);
         letCopy.run();
         mendStore.run();
         awaitCurrent(victim);
