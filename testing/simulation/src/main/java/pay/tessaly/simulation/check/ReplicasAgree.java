@@ -84,6 +84,8 @@ public final class ReplicasAgree implements Scenario {
     private boolean assignmentsAgree(Shard shard) {
         Set<Long> indexes = new HashSet<>();
         Set<Long> histories = new HashSet<>();
+        // Each look gets only one outline further in an evicted history, so all replicas fetch at once.
+        boolean isFetching = false;
         for (Shard.ReplicaAssignment assignment : shard.assignments()) {
             Machine machine = world.machine(assignment.node());
             Inspection replica = sample(machine, shard.id());
@@ -93,9 +95,11 @@ public final class ReplicasAgree implements Scenario {
                 return false;
             }
             indexes.add(replica.applied().index());
-            if (!machine.disk().isDamaged() && Evicted.interrupts(() -> histories.add(checksum(replica.history())))) {
-                return false;
-            }
+            isFetching |=
+                    !machine.disk().isDamaged() && Evicted.interrupts(() -> histories.add(checksum(replica.history())));
+        }
+        if (isFetching) {
+            return false;
         }
         Violation.unless(indexes.size() > 1 || histories.size() <= 1, "the histories of shard %d differ", shard.id());
         return indexes.size() == 1;
