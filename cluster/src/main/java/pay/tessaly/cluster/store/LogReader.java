@@ -65,6 +65,7 @@ final class LogReader {
         List<Long> segments = read(summary, UNKNOWN);
         for (long segment : segments) {
             if (segment > segmentOf(reached) && (summary == null || segment > segmentOf(summary.end()))) {
+                LogSeal.forget(disk);
                 disk.delete(Segments.name(segment));
             } else {
                 // What was read may be only in the page cache, and is about to be counted as durable.

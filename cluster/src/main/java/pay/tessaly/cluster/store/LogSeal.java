@@ -29,6 +29,11 @@ public final class LogSeal {
         file.write(0, record.array(), record.size());
     }
 
+    /** Before a file is deleted whose name will be used again. A power cut could otherwise bring back its record, which wouldn't fit the new file. */
+    static void forget(Disk disk) {
+        disk.delete(FILE);
+    }
+
     /**
      * Before the log is opened.
      *
