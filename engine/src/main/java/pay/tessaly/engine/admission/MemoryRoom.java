@@ -14,12 +14,15 @@ import pay.tessaly.money.saga.SagaStateMachine;
  * that is being loaded, and the collector.
  */
 public final class MemoryRoom {
-    /** New checkouts stop first, then the captures and expiry of holds, then shoppers who are back from 3-D Secure, and last cancels. */
+    /** New checkouts stop first, then the captures of holds, then shoppers who are back from 3-D Secure, and last cancels. */
     private static final double FOR_CHECKOUTS = 0.25;
 
     private static final double FOR_CAPTURES = 0.29;
     private static final double FOR_SHOPPERS = 0.31;
     private static final double FOR_CANCELS = 0.33;
+
+    /** Nobody waits for an expired hold's void, and its gateway may be down. So those leave room for the checkouts at another. */
+    private static final double FOR_EXPIRY = FOR_CHECKOUTS / 2;
 
     /** These are counted apart from the checkouts, so that neither can shut the other out. */
     private static final double FOR_REFUNDS = 0.08;
@@ -125,7 +128,8 @@ public final class MemoryRoom {
         return switch (work) {
             case CHECKOUT, FAILOVER -> FOR_CHECKOUTS;
             case SHOPPER -> FOR_SHOPPERS;
-            case CAPTURE, EXPIRY -> FOR_CAPTURES;
+            case CAPTURE -> FOR_CAPTURES;
+            case EXPIRY -> FOR_EXPIRY;
             case CANCEL -> FOR_CANCELS;
             case REFUND -> FOR_REFUNDS;
             case RUN -> FOR_RUNS;

@@ -312,9 +312,13 @@ public final class CheckoutLeader extends SagaLeader {
         if (action == CheckoutCommand.Action.CANCEL) {
             earlyCaptures.beforeGivingUp(id);
         }
-        if (!(orchestrator.find(id) instanceof Checkout checkout
-                && checkout.awaitsCaptureRequest()
-                && checkout.perLeg() == null)) {
+        if (!(orchestrator.find(id) instanceof Checkout checkout)) {
+            return null;
+        }
+        if (action == CheckoutCommand.Action.CANCEL && checkout.isIdle() && !checkout.awaitsMethod()) {
+            return admission.cancel(checkout, budgetFor(checkout));
+        }
+        if (!checkout.awaitsCaptureRequest() || checkout.perLeg() != null) {
             return null;
         }
         if (action == CheckoutCommand.Action.CAPTURE) {

@@ -8,6 +8,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.http.Response;
 import pay.tessaly.simulation.check.Footprint;
 import pay.tessaly.simulation.scale.Outages;
 import pay.tessaly.simulation.scale.Rest;
@@ -31,24 +32,55 @@ public final class FullHeap implements Scenario {
     private final Timeline time;
     private final Shop shop;
 
-    public FullHeap(World world) {
+    private FullHeap(World world) {
         this.world = world;
         time = world.time();
         shop = new Shop(world);
-        List<Machine> ledger = Outages.separateLedger(world).subList(0, 2);
-        Machine small = restartWithSmallHeap();
-        if (time.seed() % 2 == 0) {
-            ordersAndCaptures(ledger, small);
-        } else {
-            crowdThatPasses(ledger);
-        }
     }
 
-    private void crowdThatPasses(List<Machine> ledger) {
+    public static FullHeap withoutLedger(World world) {
+        FullHeap story = new FullHeap(world);
+        List<Machine> ledger = Outages.separateLedger(world).subList(0, 2);
+        Machine small = story.restartWithSmallHeap();
+        if (world.time().seed() % 2 == 0) {
+            story.ordersAndCaptures(ledger, small);
+        } else {
+            story.crowdThatPasses(ledger);
+        }
+        return story;
+    }
+
+    /** The ledger is well. But the gateway answers no void, while large orders leave the disk to be undone. */
+    public static FullHeap withoutVoids(World world) {
+        FullHeap story = new FullHeap(world);
+        story.restartWithSmallHeap();
+        story.crowdThatIsCanceled();
+        world.gateways().forEach(each -> each.intercept(_ -> null));
+        world.time().passMs(60_000);
+        return story;
+    }
+
+    private void crowdThatIsCanceled() {
+        IntFunction<String> path = startChallenges();
+        world.gateways()
+                .forEach(each ->
+                        each.intercept(request -> request.target().equals("/v1/voids") ? Response.NO_ANSWER : null));
+        int taken = send(ORDERS, 50, i -> new Shop.Call("POST", path.apply(i) + "/cancel", ""))
+                .size();
+        Violation.unless(taken >= 50 && taken < ORDERS, "%s of %s cancels were taken", taken, ORDERS);
+    }
+
+    /** Gives the path of each. */
+    private IntFunction<String> startChallenges() {
         String order = largestOrder("\"three_d_secure\": {\"return_url\": \"shop://back\", \"timeout_s\": 3600},")
                 .replace("\"tok\"", "\"tok_3ds\"");
         IntFunction<String> path = i -> "/v1/checkouts/w" + i;
         send(ORDERS, 50, i -> new Shop.Call("PUT", path.apply(i), order));
+        return path;
+    }
+
+    private void crowdThatPasses(List<Machine> ledger) {
+        IntFunction<String> path = startChallenges();
         List<Reply> waiting = shop.runJob(ORDERS, i -> new Shop.Call("GET", path.apply(i), ""));
         ledger.forEach(Machine::kill);
         for (Reply each : waiting) {

@@ -35,7 +35,11 @@ public final class AdmissionSuites {
                 new Suites.Listed(
                         new Suite("flood", time -> shape(time).withShards(8, 1), world -> List.of(new Flood(world))),
                         3),
-                new Suites.Listed(new Suite("full-heap", LongOutage::shape, world -> List.of(new FullHeap(world))), 2),
+                new Suites.Listed(
+                        new Suite("full-heap", LongOutage::shape, world -> List.of(FullHeap.withoutLedger(world))), 2),
+                new Suites.Listed(
+                        new Suite("full-heap-voids", LongOutage::shape, world -> List.of(FullHeap.withoutVoids(world))),
+                        1),
                 new Suites.Listed(
                         new Suite(
                                 "job-floods",
