@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -83,10 +84,18 @@ public final class StripeConnector implements Connector {
         new Api(errand).get("balance", new Form(), "balance", balance -> {
             List<JsonNode> available = partsOf(balance.path("available"), currency);
             List<JsonNode> pending = partsOf(balance.path("pending"), currency);
-            long total = Stream.concat(available.stream(), pending.stream())
-                    .mapToLong(each -> Amounts.in(each, "amount"))
-                    .sum();
-            then.accept(new Balance(ofCards(available), ofCards(pending), total));
+            then.accept(new Balance(ofCards(available), ofCards(pending)));
+        });
+    }
+
+    @Override
+    public void totals(Errand errand, Consumer<Map<String, Long>> then) {
+        new Api(errand).get("balance", new Form(), "balance", balance -> {
+            Map<String, Long> totals = new TreeMap<>();
+            Stream.of("available", "pending")
+                    .flatMap(part -> balance.path(part).valueStream())
+                    .forEach(each -> totals.merge(Amounts.currencyOf(each), Amounts.in(each, "amount"), Long::sum));
+            then.accept(totals);
         });
     }
 

@@ -435,7 +435,16 @@ class StripeConnectorTest {
                 "{'object': 'balance', 'pending': [{'currency': 'usd', 'amount': 7}],"
                         + " 'available': [{'currency': 'usd', 'amount': 900, 'source_types': {'card': 100, 'bank_account': 800}}]}");
         assertThat(stripe.<Connector.Balance>run((errand, then) -> connector.balance(errand, "USD", then)))
-                .isEqualTo(new Connector.Balance(100, 7, 907));
+                .isEqualTo(new Connector.Balance(100, 7));
+    }
+
+    @Test
+    void theTotalsHaveMoneyOfEverySourceAndCurrency() {
+        stripe.then(
+                200,
+                "{'object': 'balance', 'pending': [{'currency': 'usd', 'amount': 7}, {'currency': 'isk', 'amount': 500}],"
+                        + " 'available': [{'currency': 'usd', 'amount': 900, 'source_types': {'card': 100, 'bank_account': 800}}]}");
+        assertThat(stripe.<Map<String, Long>>run(connector::totals)).isEqualTo(Map.of("USD", 907L, "ISK", 5L));
     }
 
     @Test

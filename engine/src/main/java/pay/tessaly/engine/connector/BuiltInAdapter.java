@@ -218,16 +218,17 @@ final class BuiltInAdapter implements HttpGateway.Endpoint {
         } else if (!placement.isFounded() || !placement.featureLevel().atLeast(FeatureLevel.V0_7)) {
             errand.fail(Failure.NOT_SENT);
         } else {
-            long sinceS = errand.nowMs() / 1000;
-            Consumer<List<Transaction>> begin = opening -> begin(
+            var present = new OpeningBalance.Present(
+                    errand.nowMs() / 1000, reactor.loop().wallMs());
+            OpeningBalance.Then begin = (sinceS, opening) -> begin(
                     new LogMessage.Begin(account.id(), sinceS, connector.mayStartEmpty(), opening),
                     placement,
                     errand,
                     then);
             if (placement.featureLevel().atLeast(FeatureLevel.V0_8)) {
-                new OpeningBalance(connector.calls(), errand, sinceS).read(account, begin);
+                new OpeningBalance(connector.calls(), errand, present).read(begin);
             } else {
-                begin.accept(List.of());
+                begin.begin(present.datedS(), List.of());
             }
         }
     }

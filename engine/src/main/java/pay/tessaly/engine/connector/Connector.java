@@ -49,9 +49,8 @@ public interface Connector {
      *
      * @param available what a payout can draw on now
      * @param pending what will become available by itself
-     * @param total also has the money that no payout can draw on
      */
-    record Balance(long available, long pending, long total) {}
+    record Balance(long available, long pending) {}
 
     /** The operation that an event makes worth reading. */
     record Subject(String operation, String reference) {
@@ -67,6 +66,9 @@ public interface Connector {
     void account(Errand errand, Consumer<Account> then);
 
     void balance(Errand errand, String currency, Consumer<Balance> then);
+
+    /** All of the account's money at one moment, by currency, including those in which it doesn't sell. */
+    void totals(Errand errand, Consumer<Map<String, Long>> then);
 
     /** All calls with one key make one operation between them. */
     void create(Errand errand, Order order, Consumer<Operation> then);

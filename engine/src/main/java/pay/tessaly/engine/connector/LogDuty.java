@@ -1,5 +1,7 @@
 package pay.tessaly.engine.connector;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -64,6 +66,7 @@ public final class LogDuty implements Duty {
     private final @Nullable ProviderLine line;
     private List<LogReader> readers = List.of();
     private @Nullable Rechecks rechecks;
+    private @Nullable OpeningCheck openingCheck;
     private String readAccount = "";
 
     /** These are of the steady clock. A new leader counts as busy, since calls in doubt and restarted nodes wait for the feed. */
@@ -135,7 +138,9 @@ public final class LogDuty implements Duty {
                     index -> new LogReader(index, leader, log, pages, () -> busyMs = loop.nowMs());
             readers = IntStream.range(0, TransactionLog.READERS).mapToObj(maker).toList();
             rechecks = new Rechecks(maker.apply(0));
+            openingCheck = new OpeningCheck(loop, leader, log, line, pages, SWEEPS.getFirst().lagS * 1000);
         }
+        requireNonNull(openingCheck).tick();
         rewindIfAhead(line.secondAt(loop.nowMs()));
         readNewest(line);
         sweep(line);

@@ -13,7 +13,7 @@ public sealed interface LogMessage extends Encodable {
      * Names the account, and from when its transactions are the cluster's. It gives the account that the log then has.
      *
      * @param replaces whether another account's log is dropped, as only a sandbox may
-     * @param opening the money that the account had by then. It is empty below V0_8
+     * @param opening the money that the account had by then, and the transactions that are part of it. It is empty below V0_8
      */
     record Begin(String account, long sinceS, boolean replaces, List<Transaction> opening) implements LogMessage {}
 

@@ -1,6 +1,7 @@
 package pay.tessaly.engine.connector;
 
 import java.net.URI;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.statemachine.Reactor;
@@ -50,12 +51,19 @@ public final class ProviderLine {
     }
 
     void list(long fromS, long toS, String after, long timeoutMs, Consumer<Connector.Page> then, Runnable failed) {
+        ask(timeoutMs, failed, errand -> connector.calls().transactions(errand, fromS, toS, after, then));
+    }
+
+    void totals(long timeoutMs, Consumer<Map<String, Long>> then, Runnable failed) {
+        ask(timeoutMs, failed, errand -> connector.calls().totals(errand, then));
+    }
+
+    private void ask(long timeoutMs, Runnable failed, Consumer<Errand> request) {
         if (route == null || !isRight) {
             failed.run();
             return;
         }
-        Errand errand = connector.errand(reactor, route.client, route.key, timeoutMs, _ -> failed.run());
-        connector.calls().transactions(errand, fromS, toS, after, then);
+        request.accept(connector.errand(reactor, route.client, route.key, timeoutMs, _ -> failed.run()));
     }
 
     /** Fails until the cluster's account is bound, and this node's key is known to be of it. */
