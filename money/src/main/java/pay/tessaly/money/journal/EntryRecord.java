@@ -7,6 +7,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.base.Uuids;
 import pay.tessaly.money.saga.Stored;
 
 /**
@@ -44,7 +45,7 @@ public record EntryRecord(int kind, String key, Encodable tail) {
     }
 
     static EntryRecord shortestFor(Entry entry) {
-        UUID id = LegId.uuidOf(entry.checkoutText());
+        UUID id = Uuids.of(entry.checkoutText());
         return id == null
                 ? WHOLE
                 : new EntryRecord(

@@ -3,13 +3,12 @@ package pay.tessaly.money.journal;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import java.util.UUID;
-import org.jspecify.annotations.Nullable;
-import pay.tessaly.base.BigEndian;
 import pay.tessaly.base.ByteHash;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Text;
+import pay.tessaly.base.Uuids;
 import pay.tessaly.money.saga.Saga;
 
 /**
@@ -17,10 +16,6 @@ import pay.tessaly.money.saga.Saga;
  * and those take 19 or 17 bytes in place of 37.
  */
 public record LegId(String checkout, String seller) implements Encodable {
-    private static final int UUID_CHARS = 36;
-    private static final long EACH_BYTE = 0x0101010101010101L;
-    private static final long SIGNS = EACH_BYTE << 7;
-
     /** Keys are stored as UTF-8, so a character holds seven bits. */
     private static final int BITS = 7;
 
@@ -33,7 +28,7 @@ public record LegId(String checkout, String seller) implements Encodable {
 
     /** @param sign one that no id starts with */
     public String key(char sign) {
-        UUID uuid = uuidOf(Text.of(checkout));
+        UUID uuid = Uuids.of(Text.of(checkout));
         if (uuid == null) {
             return sign + Saga.key(checkout, seller);
         }
@@ -56,7 +51,7 @@ public record LegId(String checkout, String seller) implements Encodable {
 
     /** A UUID follows an empty text, which no id is. */
     static void write(Text checkout, Text seller, Encoder out) {
-        UUID uuid = uuidOf(checkout);
+        UUID uuid = Uuids.of(checkout);
         if (uuid == null) {
             checkout.write(out);
         } else {
@@ -96,46 +91,5 @@ public record LegId(String checkout, String seller) implements Encodable {
             low |= (long) key.charAt(HALVES_AT + CHARS_A_HALF + i) << (BITS * i);
         }
         return new LegId(new UUID(high, low).toString(), key.substring(SELLER_AT));
-    }
-
-    /** Null unless {@link UUID#toString} gives this very id. {@link UUID#fromString} also takes other spellings, which are other ids. */
-    static @Nullable UUID uuidOf(Text id) {
-        if (id.length() != UUID_CHARS) {
-            return null;
-        }
-        byte[] bytes = id.bytes();
-        int at = id.from();
-        long first = hexOf(BigEndian.getLong(bytes, at));
-        long second = hexOf(twoGroupsAt(bytes, at + 9));
-        long third = hexOf(twoGroupsAt(bytes, at + 19));
-        long fourth = hexOf(BigEndian.getLong(bytes, at + 28));
-        boolean hasDashes =
-                bytes[at + 8] == '-' && bytes[at + 13] == '-' && bytes[at + 18] == '-' && bytes[at + 23] == '-';
-        return hasDashes && (first | second | third | fourth) >= 0
-                ? new UUID(first << Integer.SIZE | second, third << Integer.SIZE | fourth)
-                : null;
-    }
-
-    /** Four characters from each side of a dash. */
-    private static long twoGroupsAt(byte[] bytes, int at) {
-        return (long) BigEndian.getInt(bytes, at) << Integer.SIZE
-                | Integer.toUnsignedLong(BigEndian.getInt(bytes, at + Integer.BYTES + 1));
-    }
-
-    /** The value of eight digits in lower case, or -1. */
-    private static long hexOf(long characters) {
-        long letters = within(characters, 'a', 'f');
-        if ((characters & SIGNS) != 0 || (letters | within(characters, '0', '9')) != SIGNS) {
-            return -1;
-        }
-        long digits = (characters & (0x0F * EACH_BYTE)) + 9 * (letters >>> 7);
-        long pairs = (digits | digits >>> 4) & 0x00FF00FF00FF00FFL;
-        long fours = (pairs | pairs >>> 8) & 0x0000FFFF0000FFFFL;
-        return (fours | fours >>> 16) & 0xFFFFFFFFL;
-    }
-
-    /** The top bit of each ASCII character that is in the range. */
-    private static long within(long characters, char first, char last) {
-        return (characters + (0x80 - first) * EACH_BYTE) & ~(characters + (0x7F - last) * EACH_BYTE) & SIGNS;
     }
 }

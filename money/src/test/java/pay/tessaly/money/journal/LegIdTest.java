@@ -6,6 +6,7 @@ import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.base.Text;
+import pay.tessaly.base.Uuids;
 
 class LegIdTest {
     @Test
@@ -17,7 +18,7 @@ class LegIdTest {
                 id.bytes()[at] = (byte) character;
                 boolean isUuid = id.toString().matches("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
 
-                assertThat(LegId.uuidOf(id)).isEqualTo(isUuid ? UUID.fromString(id.toString()) : null);
+                assertThat(Uuids.of(id)).isEqualTo(isUuid ? UUID.fromString(id.toString()) : null);
             }
         }
     }
