@@ -61,6 +61,9 @@ final class Export {
     static final int RECORDS_AT_HAND = 34;
     static final int SEGMENT_ID = 35;
 
+    /** Since V0_8. */
+    static final int LONE_SEGMENT = 40;
+
     private static final long KEEP_UNUSED_MS = 10_000;
 
     private final Loop loop;
@@ -193,6 +196,7 @@ final class Export {
                         request.number(),
                         id -> reply.accept(Answer.ok(out -> out.list(id.stream().toList(), SegmentId::write))));
             case SEGMENT_PIECE -> files.serveSegment(request, reply);
+            case LONE_SEGMENT -> files.serveLoneSegment(request, reply);
             case RUNS -> files.listRuns(reply);
             case RUN_PIECE -> files.serveRun(request, reply);
             case KEPT_STATE -> reply.accept(handOver(request.count(), request.count() - 1));

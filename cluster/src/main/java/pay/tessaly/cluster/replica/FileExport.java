@@ -68,6 +68,25 @@ final class FileExport {
         }
     }
 
+    /** For a peer that takes one segment now and then. The answer is empty unless one starts at its position. Since V0_8. */
+    void serveLoneSegment(Decoder request, Consumer<Answer> reply) {
+        long from = request.number();
+        int offset = request.count();
+        List<SegmentId> next = files.segmentsFrom(from, 1);
+        if (next.isEmpty() || next.getFirst().from() != from) {
+            reply.accept(new Answer.Ok(new byte[0]));
+            return;
+        }
+        files.readPiece(
+                next.getFirst(),
+                offset,
+                Export.PIECE_BYTES,
+                piece -> reply.accept(Answer.ok(out -> {
+                    next.getFirst().write(out);
+                    piece.write(out);
+                })));
+    }
+
     /** @param then given no bytes if the file is damaged or gone */
     private void withFile(SegmentId id, Consumer<byte[]> then) {
         Kept known = kept.get(id);

@@ -59,6 +59,27 @@ record Peers(Reactor reactor, String node, int shard, IntPredicate differs) impl
                 () -> then.accept(null));
     }
 
+    /** The preferred leaders are spread evenly over the nodes. */
+    @Override
+    public boolean sealsFirst() {
+        Shard placed = reactor.view().placement().shard(shard);
+        return placed.node(placed.preferred()).equals(node);
+    }
+
+    @Override
+    public void copySegment(long from, Consumer<@Nullable Segment> then) {
+        Fanout.inTurn(
+                inAnyOrder().iterator(),
+                (peer, askNext) -> peer.loneSegment(from, segment -> {
+                    if (segment == null) {
+                        askNext.run();
+                    } else {
+                        then.accept(segment);
+                    }
+                }),
+                () -> then.accept(null));
+    }
+
     private Iterator<RemoteReplica> ableToAnswer() {
         boolean areAble = reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_7);
         return areAble ? inAnyOrder().iterator() : Collections.emptyIterator();

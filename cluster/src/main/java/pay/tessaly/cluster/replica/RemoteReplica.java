@@ -14,6 +14,7 @@ import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.cluster.store.Lineage;
 import pay.tessaly.cluster.store.LogPosition;
 import pay.tessaly.cluster.store.OutlineCopy;
+import pay.tessaly.cluster.store.PeerCopies;
 import pay.tessaly.cluster.store.QuorumMark;
 import pay.tessaly.cluster.store.RunId;
 import pay.tessaly.cluster.store.Salvage;
@@ -113,6 +114,29 @@ public record RemoteReplica(Router router, int shard, String address) {
                     out.number(offset).number(maxBytes);
                 },
                 bytes -> then.accept(bytes == null ? null : SegmentPiece.read(new Decoder(bytes))));
+    }
+
+    /** The sealed segment that starts at a position, if it has one. From level V0_8 on. */
+    void loneSegment(long from, Consumer<PeerCopies.@Nullable Segment> then) {
+        fill(from, new SegmentPiece.Assembly(), then);
+    }
+
+    private void fill(long from, SegmentPiece.Assembly file, Consumer<PeerCopies.@Nullable Segment> then) {
+        fetch(out -> out.number(Export.LONE_SEGMENT).number(from).number(file.size()), answer -> {
+            if (answer == null || answer.length == 0) {
+                then.accept(null);
+                return;
+            }
+            Decoder in = new Decoder(answer);
+            SegmentId id = SegmentId.read(in);
+            if (!file.add(SegmentPiece.read(in))) {
+                then.accept(null);
+            } else if (file.isWhole()) {
+                then.accept(new PeerCopies.Segment(id, file.bytes()));
+            } else {
+                fill(from, file, then);
+            }
+        });
     }
 
     /** The runs of its index, which it keeps for as long as their pieces are asked for. */

@@ -68,6 +68,11 @@ public final class FileCopies {
         jobs.get(() -> Optional.ofNullable(file.get().segments().fileOf(id)), whole -> then.accept(whole.orElse(null)));
     }
 
+    /** Unlike {@link #readSegment} it leaves the check to the taker, so nothing need be kept from one piece to the next. */
+    public void readPiece(SegmentId id, int offset, int maxBytes, Consumer<SegmentPiece> then) {
+        jobs.get(() -> file.get().segments().pieceOf(id, offset, maxBytes), then);
+    }
+
     /** @param then told whether it is durable here. It isn't if the file is damaged, or this replica has sealed those records itself */
     public void writeSegment(SegmentId id, byte[] whole, Consumer<Boolean> then) {
         SegmentFolder segments = file.get().segments();

@@ -3,6 +3,10 @@ package pay.tessaly.cluster.store;
 import java.util.List;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
 
 /**
@@ -17,6 +21,8 @@ import pay.tessaly.cluster.host.Loop;
  * <p>It is used on the replica's loop, and does its work on the shard's worker.
  */
 final class Sealer {
+    private static final Logger LOG = LoggerFactory.getLogger(Sealer.class);
+
     /** The end of a history is read often, by the outbox, reconciliation and clients. So this much of it stays uncompressed. */
     private static final int UNSEALED_LOG_SEGMENTS = 2;
 
@@ -29,6 +35,7 @@ final class Sealer {
 
     private final Storage storage;
     private final SealingPace pace;
+    private final SealedElsewhere elsewhere;
     private final int segmentBytes;
     private final long usualUnsealedBytes;
 
@@ -37,7 +44,7 @@ final class Sealer {
 
     private boolean hasTurn;
 
-    Sealer(Supplier<HistoryFile> file, Jobs jobs, Scrubber scrubber, Storage storage, Loop loop) {
+    Sealer(Supplier<HistoryFile> file, Jobs jobs, Scrubber scrubber, Storage storage, Loop loop, PeerCopies peers) {
         this.storage = storage;
         this.file = file;
         this.jobs = jobs;
@@ -47,6 +54,7 @@ final class Sealer {
         segmentBytes = SegmentDraft.segmentBytes(logSegmentBytes);
         usualUnsealedBytes = (long) UNSEALED_LOG_SEGMENTS * logSegmentBytes;
         pace = new SealingPace(loop, segmentBytes);
+        elsewhere = new SealedElsewhere(peers);
     }
 
     long sealedUpTo() {
@@ -76,9 +84,18 @@ final class Sealer {
         }
         // A gap may be a lost segment, which mustn't wait for the history to grow.
         if (Math.min(reach, gapEnd) <= checkpointedEnd
-                && (!next.isEmpty() || (isAllowed && reach <= historyEnd - unsealedBytes))) {
+                && (!next.isEmpty()
+                        || (isAllowed
+                                && reach <= historyEnd - unsealedBytes
+                                && !(unsealedBytes == usualUnsealedBytes && awaitsPeer(from, historyEnd))))) {
             seal(from, Math.min(reach, gapEnd), Math.min(checkpointedEnd, gapEnd));
         }
+    }
+
+    /** Only where the disk has room for a few more unsealed segments. An idle replica has the CPU, and spares the network. */
+    private boolean awaitsPeer(long from, long historyEnd) {
+        long due = pace.dueSegments(historyEnd);
+        return due > 0 && storage.owner().level().atLeast(FeatureLevel.V0_8) && elsewhere.awaits(from, due);
     }
 
     /** A gap there may be the rest of a lost segment. If it were sealed alone, the whole file could never come back. */
@@ -91,11 +108,24 @@ final class Sealer {
         hasTurn = !scrubber.knowsDamageBefore(reach) && turns.tryAcquire();
         if (hasTurn) {
             pace.onSealing();
-            jobs.attempt(() -> compress(from, reach, upTo), this::save, damage -> {
+            PeerCopies.Segment copy = elsewhere.take(from);
+            jobs.attempt(() -> make(copy, from, reach, upTo), this::save, damage -> {
                 scrubber.report(damage);
                 endTurn();
             });
         }
+    }
+
+    /** A copy is taken only if it stands for this replica's own records, so a peer whose history differs can't replace them. */
+    private SegmentDraft.Finished make(PeerCopies.@Nullable Segment copy, long from, long reach, long upTo) {
+        if (copy == null
+                || !copy.id()
+                        .equals(SegmentDraft.idOf(from, file.get().recordsReaching(from, reach, upTo), segmentBytes))
+                || !SegmentFile.isIntact(copy.id(), copy.file())) {
+            return compress(from, reach, upTo);
+        }
+        LOG.debug("{} is a peer's", file.get().segments().nameOf(copy.id()));
+        return new SegmentDraft.Finished(copy.id(), List.of(copy.file()));
     }
 
     private SegmentDraft.Finished compress(long from, long reach, long upTo) {

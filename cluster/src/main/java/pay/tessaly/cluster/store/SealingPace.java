@@ -33,7 +33,12 @@ final class SealingPace {
         if (!isBusy || mayWait) {
             matchedUpTo = historyEnd;
         }
-        return !isBusy || historyEnd - matchedUpTo >= segmentBytes;
+        return !isBusy || dueSegments(historyEnd) > 0;
+    }
+
+    /** How many a busy replica has to seal to keep up. It is 0 for one that isn't busy. */
+    long dueSegments(long historyEnd) {
+        return (historyEnd - matchedUpTo) / segmentBytes;
     }
 
     void onSealing() {

@@ -84,16 +84,22 @@ final class SegmentDraft {
     private void endBlock() {
         byte[] records = filling.toBytes();
         byte[] compressed = SegmentBlocks.compress(records);
-        // The uncompressed copy is about to be freed on every replica, so a fault in this code would lose the records.
-        Invariant.check(
-                Arrays.equals(SegmentBlocks.expand(compressed, 0, compressed.length, records.length), records),
-                "a block expands to the records that it was made from");
         digest = ByteHash.of(new Text(records, 0, records.length), digest);
         Encoder payload = new Encoder(compressed.length + 2 * Long.BYTES)
                 .number(to - records.length - from)
                 .number(records.length)
                 .raw(compressed, 0, compressed.length);
-        blocks.add(new Encoder(payload.size() + Long.BYTES).checked(payload).toBytes());
+        byte[] block = new Encoder(payload.size() + Long.BYTES).checked(payload).toBytes();
+        // The uncompressed copy is about to be freed on every replica, and peers may take this very file. So it is
+        // tried as it is
+        // stored, and its checksum shows any later change.
+        Invariant.check(
+                Arrays.equals(
+                        SegmentBlocks.expand(
+                                block, block.length - compressed.length, compressed.length, records.length),
+                        records),
+                "a block expands to the records that it was made from");
+        blocks.add(block);
         table.number(records.length).number(blocks.getLast().length);
         filling.clear();
     }

@@ -185,6 +185,17 @@ final class SegmentFolder {
         return whole;
     }
 
+    /** A part of a file, unchecked. */
+    SegmentPiece pieceOf(SegmentId id, int offset, int maxBytes) {
+        Entry entry = entries.startingAt(id.from());
+        if (entry == null || !entry.id().equals(id) || isDamaged(id)) {
+            return SegmentPiece.NONE;
+        }
+        int fileBytes = Math.toIntExact(disk.size(nameOf(entry)));
+        return new SegmentPiece(
+                fileBytes, disk.read(nameOf(entry), offset, Math.clamp(fileBytes - offset, 0, maxBytes)));
+    }
+
     /** The name that a file gets here. */
     String nameOf(SegmentId id) {
         return nameOf(new Entry(id, false));

@@ -97,7 +97,7 @@ public final class ShardStore {
         outliner = new OutlineMaker(this::file, jobs, scrubber, cold, segmentBytes);
         outlines = new OutlineExchange(this::file, jobs, scrubber);
         reads = new HistoryReads(this::file, jobs, scrubber, cold);
-        sealer = new Sealer(this::file, jobs, scrubber, storage, loop);
+        sealer = new Sealer(this::file, jobs, scrubber, storage, loop, peers);
         copies = new FileCopies(this::file, jobs);
         checkpointScrub = new CheckpointScrub(storage.disk(), shard);
         keys = new KeyRepair(this::file, jobs, loop, peers, copies, outliner);
