@@ -113,8 +113,6 @@ moved once. `QuietStripeTest` repeats that over three days, with the nodes down 
 
 - Unchecked guesses: that a replayed 500 has its header, and that a refusal of a missing destination is stored.
   `check-stripe` shows the second.
-- A void's reason isn't stored at Stripe, and a void that lost to the capture leaves no trace. A restore that has lost such
-  an order may give it another reason, or complete it.
 - If the log's shard goes back to an older disk than another shard, late rows may be numbered differently the second
   time. That should show as breaks, and has no test.
 - Only the node's log says that a run waits for pending money.

@@ -9,6 +9,6 @@ The shop made it again, the gateway had forgotten the key, and the leg was captu
 
 **Fix.** A listed capture, or a capture's row that the books lack, puts its checkout in doubt again. It then takes no request until its record shows that capture. The client must confirm it again afterwards.
 
-**Left.** A checkout that has another call open at that moment isn't read again, since one in doubt may have no call under way.
+A checkout that has another call open isn't read again, since one in doubt may have no call under way. So the gateway is searched before every capture of a hold that needed confirming, also after the finish.
 
-**Test.** `ForgottenKeyTest.aHiddenCaptureThatTheListOrTheFeedShowsLaterIsNotMadeAgain`.
+**Test.** `ForgottenKeyTest.aHiddenCaptureThatTheListOrTheFeedShowsLaterIsNotMadeAgain`, and the test after it.

@@ -1,11 +1,14 @@
-# A restore leaves a lost order's challenge open at Stripe
+# A restore left a lost order's challenge open at Stripe
 
-**Found by** a model-run test on real processes. It is **open**.
+**Found by** a model-run test on real processes. **Fixed.**
 
-**How it shows.** The shopper passes after the finish, and money stays reserved for no checkout until the hold expires.
+**How it showed.** The shopper passed after the finish, and money stayed reserved for no checkout until the hold expired.
 
-**Cause.** The connector lists only intents that wait for a capture.
+**Cause.** The connector listed only intents that wait for a capture. Listing the others wasn't enough: an intent that waits for its shopper has no charge, so no search by its reference shows it.
 
-**Left to try.** List and cancel those that wait for the shopper too.
+**Fix.** The list has every intent that may yet reserve money, and gives such a one's id beside its reference. The finish reads it by that id, and voids it.
+Older challenges take a second query of Stripe's search, before the one for holds, so a pass in between is in either.
 
-**Test.** `OpenRestoresTest.theFinishFindsALostOrdersChallengeAtStripe` is expected to fail.
+**Left.** If the order was made again after Stripe had forgotten its key, the first intent's challenge belongs to a known checkout, and isn't voided.
+
+**Test.** `RestoredBooksTest.theFinishVoidsALostOrdersChallengeAtStripe`.

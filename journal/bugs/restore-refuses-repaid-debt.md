@@ -1,11 +1,11 @@
-# A lost repayment or write-off can't be repeated
+# A lost repayment or write-off couldn't be repeated
 
-**Found by** a model-run test on real processes. It is **open**.
+**Found by** a model-run test on real processes. **Fixed** from level `V0_8`.
 
-**How it shows.** It gets 409 at every step of the restore, so the seller pays the debt twice.
+**How it showed.** It got 409 at every step of the restore, so the seller paid the debt twice. A lost change of a destination got `payout_open` in the same way, if the backup had a payout open.
 
-**Cause.** The route demands a debt of that size at the moment of the request, whatever the restore's stage. The lost work doesn't come back in an order that has one.
+**Cause.** Both rules looked at the state at the moment of the request. The lost work doesn't come back in an order that has that state.
 
-**Left to try.** Take finance's word until the resume, as an adjustment of tax does.
+**Fix.** Until the resume, the ledger takes finance's word for both, as it does for an adjustment of tax. No new work is done in that time.
 
-**Test.** `OpenRestoresTest.aLostRepaymentCanBeRepeated` is expected to fail.
+**Tests.** `RestoredBooksTest.aLostRepaymentCanBeRepeated`, the test after it, and the suite `lost-books`.

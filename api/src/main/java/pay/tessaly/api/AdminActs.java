@@ -71,28 +71,17 @@ public record AdminActs(Exchange exchange) {
         return exchange.request().method().equals("DELETE");
     }
 
-    /** For a request that commits nothing itself. */
-    public void file(Runnable then) {
-        fileIf(true, then);
-    }
-
-    public void fileIf(boolean tookEffect, Runnable then) {
-        Act act = tookEffect ? act("") : null;
-        if (act == null) {
-            then.run();
-        } else {
-            Dated dated = datedAnew(act);
-            keep(exchange.reactor(), dated.id(), SettingActs.valueOf(dated), () -> {});
-            file(dated, then);
-        }
+    /** For a request that commits nothing itself, and goes on once its record is safe. */
+    public void record(UnfiledActs unfiled, Runnable then) {
+        recordBefore(unfiled, Runnable::run, then);
     }
 
     /**
-     * For a request that may be what brings the directory and the ledger back. Its record is on this node's disk before it acts.
+     * For a request that commits no record itself. That is on this node's disk before it acts.
      *
      * @param action runs what it is given once it has acted
      */
-    void recordBefore(UnfiledActs unfiled, Consumer<Runnable> action, Runnable then) {
+    public void recordBefore(UnfiledActs unfiled, Consumer<Runnable> action, Runnable then) {
         Act act = act("");
         if (act == null) {
             action.accept(then);

@@ -25,13 +25,16 @@ import tools.jackson.databind.JsonNode;
  * @param then gets the approval, once that is no longer approved
  */
 public record ApprovedRequest(Exchange exchange, Route route, Consumer<Approval> then) {
-    /** Takes the caller's decision. A copy that comes after another of the same call decides nothing, since the approval may have been reopened. */
+    /** Takes the caller's decision. A copy that comes after another of the same call decides nothing, since the approval may have been reopened. After a restore, what was approved is repeated from its own record. */
     public void decide(Approval seen, ApprovalCommand.Step step) {
         SingleChange.write(
                 exchange,
                 Allowance.home(exchange),
                 "",
-                PartTag.APPROVALS.address(ApprovalCommand.InRound.of(seen, step)),
+                Requesters.signWithRequest(
+                        exchange,
+                        step instanceof ApprovalCommand.Approve ? "" : AuditedRequest.of(exchange),
+                        PartTag.APPROVALS.address(ApprovalCommand.InRound.of(seen, step))),
                 this::goOn,
                 () -> {
                     if (!step.decides(seen.status())) {

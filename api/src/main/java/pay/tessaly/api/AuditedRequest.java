@@ -1,6 +1,7 @@
 package pay.tessaly.api;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.json.Json;
@@ -9,7 +10,7 @@ import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.ObjectNode;
 
 /** A request as its audit record keeps it, so that an operator can send it again after a restore has lost it. */
-final class AuditedRequest {
+public final class AuditedRequest {
     /** The log is kept for ever and sent to webhooks. So it leaves out any field that isn't known to hold no secret, as a URL may. */
     private static final Set<String> KEPT = Set.of(
             "account",
@@ -61,7 +62,12 @@ final class AuditedRequest {
     private AuditedRequest() {}
 
     /** Empty while a node of an earlier release may have to read it. */
-    static String of(Exchange exchange) {
+    public static String of(Exchange exchange) {
+        return of(exchange, Map.of());
+    }
+
+    /** @param chosen fields that the body left to the cluster, and that a repeat must state */
+    public static String of(Exchange exchange, Map<String, String> chosen) {
         if (!exchange.placement().featureLevel().atLeast(FeatureLevel.V0_7)) {
             return "";
         }
@@ -73,6 +79,7 @@ final class AuditedRequest {
             List<String> withheld = body.propertyNames().stream()
                     .filter(name -> !KEPT.contains(name) && name.matches("[a-z_]+"))
                     .toList();
+            chosen.forEach(body::put);
             request.set("body", body.retain(KEPT));
             withheld.forEach(name -> request.withArrayProperty("withheld").add(name));
         }

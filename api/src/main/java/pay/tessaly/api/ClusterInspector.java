@@ -21,9 +21,9 @@ public final class ClusterInspector {
     private final ReplicaCensus census;
     private final UnfiledActs unfiled;
 
-    public ClusterInspector(Node node) {
+    public ClusterInspector(Node node, UnfiledActs unfiled) {
         this.node = node;
-        unfiled = new UnfiledActs(node);
+        this.unfiled = unfiled;
         census =
                 new ReplicaCensus(node.scatterGather(), node.view(), node.self().name(), node.forcedStart());
         node.scatterGather().offer(census);

@@ -39,7 +39,11 @@ public final class Requesters {
 
     /** For a change that leaves no trace at a gateway, and whose audit record must therefore say how to repeat it. */
     public static Encodable signWithRequest(Exchange exchange, Encodable command) {
-        return isKept(exchange) ? new Signature(of(exchange), AuditedRequest.of(exchange)).on(command) : command;
+        return signWithRequest(exchange, AuditedRequest.of(exchange), command);
+    }
+
+    public static Encodable signWithRequest(Exchange exchange, String request, Encodable command) {
+        return isKept(exchange) ? new Signature(of(exchange), request).on(command) : command;
     }
 
     /** For a step that a shop's own system takes by the million. If the order's key asks alone, the order's record names who did it. */

@@ -11,17 +11,17 @@ import pay.tessaly.cluster.store.Format;
 import pay.tessaly.money.part.AuditLog.Dated;
 
 /**
- * Keeps an audit record in the node's folder until the directory has it. It is for an act that is done while the directory and the ledger may both
- * be down, whose record would otherwise be lost if the node stopped.
+ * Keeps an audit record in the node's folder until the directory has it. It is for an act that commits no record itself, which
+ * would be lost if the node stopped while the directory and the ledger were down.
  */
-final class UnfiledActs {
+public final class UnfiledActs {
     private static final String FOLDER = "acts";
 
     private final Disk disk;
     private final Executor worker;
 
     /** Goes on with the records that the last run left. */
-    UnfiledActs(Node node) {
+    public UnfiledActs(Node node) {
         disk = node.disk();
         worker = node.newWorker();
         Reactor reactor = node.reactors().getFirst();

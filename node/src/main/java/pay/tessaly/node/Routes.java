@@ -3,6 +3,7 @@ package pay.tessaly.node;
 import java.util.ArrayList;
 import java.util.List;
 import pay.tessaly.api.Route;
+import pay.tessaly.api.UnfiledActs;
 import pay.tessaly.api.access.ApprovalRoutes;
 import pay.tessaly.api.access.CallbackSecrets;
 import pay.tessaly.api.access.KeyRoutes;
@@ -63,6 +64,7 @@ final class Routes {
             NodeGateways gateways,
             OverviewHistory overviews,
             List<Route> sandbox) {
+        UnfiledActs unfiled = new UnfiledActs(node);
         ResentPayments resent = new ResentPayments(gateways::on);
         List<Route> routes = new ArrayList<>(PaymentRoutes.all(resent));
         routes.addAll(LegRoutes.ALL);
@@ -77,8 +79,8 @@ final class Routes {
         routes.add(LedCheckoutsRoute.ROUTE);
         routes.addAll(new GatewayRoutes(gateways.links(), gateways::on).routes());
         routes.addAll(IntakeRoutes.ALL);
-        routes.addAll(BackupRoutes.ALL);
-        routes.addAll(RestoreRoutes.all(node.archive(), gateways.links()));
+        routes.addAll(BackupRoutes.all(unfiled));
+        routes.addAll(RestoreRoutes.all(node.archive(), gateways.links(), unfiled));
         routes.addAll(new LostHolds(gateways.links(), gateways::on).routes());
         routes.addAll(new PayoutOpening(gateways.links(), gateways::on).routes());
         routes.addAll(EraRoutes.ALL);
@@ -97,8 +99,8 @@ final class Routes {
         routes.add(VerifyRoute.ROUTE);
         routes.add(JournalExport.route());
         routes.addAll(new NodeRoutes(node, meters).routes());
-        routes.addAll(new ClusterRoutes(node, gateways.links()).routes());
-        routes.addAll(ConsoleRoutes.of(node, overviews, sandbox));
+        routes.addAll(new ClusterRoutes(node, gateways.links(), unfiled).routes());
+        routes.addAll(ConsoleRoutes.of(node, overviews, sandbox, unfiled));
         routes.add(new FeedRowsRoute(gateways.links()).route());
         routes.addAll(List.of(StatusRoute.ROUTE, LateFactRoute.ROUTE, EventFeed.ROUTE));
         routes.addAll(BreakRoutes.ALL);

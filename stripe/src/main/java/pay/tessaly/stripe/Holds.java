@@ -6,50 +6,72 @@ import pay.tessaly.engine.gateway.OpenHolds;
 import tools.jackson.databind.JsonNode;
 
 /**
- * Lists the intents that still reserve money. Stripe's list has no filter by status, and its search may be an hour behind. So the newest
- * intents come from the list, and only the open ones among the others from the search.
+ * Lists the intents that still reserve money, or whose shoppers may yet. Stripe's list has no filter by status, and its search may be an hour
+ * behind. So the newest intents come from the list, and only the open ones among the others from the searches.
  *
- * <p>A cursor is the second that divides the two, a colon, and then the list's cursor, or {@link #SEARCHING} and the search's.
+ * <p>A cursor has the second that divides the two, the {@link Source} and its own cursor, with colons between them.
  */
 record Holds(Api api) {
     /** The search's hour, and room for a shopper to pass a challenge before it. */
     private static final long LISTED_S = 3 * 3600;
 
-    private static final String SEARCHING = "search:";
+    /** Challenges come before holds, so one that is passed meanwhile is among either. */
+    enum Source {
+        NEWEST(""),
+        CHALLENGED("metadata['" + Labels.OWN.key(Intent.CHALLENGEABLE)
+                + "']:'true' AND -status:'succeeded' AND -status:'canceled'"),
+        HELD("status:'requires_capture'");
 
-    void list(String after, Consumer<OpenHolds> then) {
-        String[] cursor = after.split(":", 2);
-        boolean isFirst = cursor.length < 2 || !cursor[0].matches("[0-9]{1,12}");
-        long sinceS = isFirst ? Math.max(0, api.errand().nowMs() / 1000 - LISTED_S) : Long.parseLong(cursor[0]);
-        String place = isFirst ? "" : cursor[1];
-        if (place.startsWith(SEARCHING)) {
-            Form form = new Form()
-                    .with("query", query(sinceS))
-                    .with("limit", 100)
-                    .with("page", place.substring(SEARCHING.length()));
-            api.get("payment_intents/search", form, "search_result", page -> {
-                String next = page.path("next_page").asString("");
-                then.accept(new OpenHolds(heldIn(page), next.isEmpty() ? "" : sinceS + ":" + SEARCHING + next));
-            });
-        } else {
-            api.get("payment_intents", Form.pageAfter(place).with("created[gte]", sinceS), "list", page -> {
-                String next = Api.cursorAfter(page);
-                then.accept(new OpenHolds(heldIn(page), sinceS + ":" + (next.isEmpty() ? SEARCHING : next)));
-            });
+        private final String query;
+
+        Source(String query) {
+            this.query = query;
+        }
+
+        String before(long timeS) {
+            return query + " AND created<" + timeS;
         }
     }
 
-    static String query(long beforeS) {
-        return "status:'requires_capture' AND created<" + beforeS;
+    void list(String after, Consumer<OpenHolds> then) {
+        String[] cursor = (after.matches("[0-9]{1,12}:[0-2]:.*")
+                        ? after
+                        : Math.max(0, api.errand().nowMs() / 1000 - LISTED_S) + ":0:")
+                .split(":", 3);
+        long sinceS = Long.parseLong(cursor[0]);
+        Source source = Source.values()[Integer.parseInt(cursor[1])];
+        if (source == Source.NEWEST) {
+            Form form = Form.pageAfter(cursor[2]).with("created[gte]", sinceS);
+            api.get(
+                    "payment_intents",
+                    form,
+                    "list",
+                    page -> then.accept(show(page, sinceS, source, Api.cursorAfter(page))));
+        } else {
+            Form form = new Form()
+                    .with("query", source.before(sinceS))
+                    .with("limit", 100)
+                    .with("page", cursor[2]);
+            api.get(
+                    "payment_intents/search",
+                    form,
+                    "search_result",
+                    page -> then.accept(
+                            show(page, sinceS, source, page.path("next_page").asString(""))));
+        }
     }
 
-    private static List<String> heldIn(JsonNode page) {
-        return page.path("data")
+    /** An intent that waits for its shopper has no charge, and so is found only by its id. */
+    private static OpenHolds show(JsonNode page, long sinceS, Source source, String next) {
+        List<String> open = page.path("data")
                 .valueStream()
                 .map(Intent::new)
-                .filter(intent ->
-                        intent.is("requires_capture") && !intent.reference().isEmpty())
-                .map(Intent::reference)
+                .filter(intent -> intent.mayReserve() && !intent.reference().isEmpty())
+                .map(intent -> intent.is("requires_capture")
+                        ? intent.reference()
+                        : OpenHolds.withId(intent.reference(), intent.id()))
                 .toList();
+        int nextSource = source.ordinal() + (next.isEmpty() ? 1 : 0);
+        return new OpenHolds(open, nextSource == Source.values().length ? "" : sinceS + ":" + nextSource + ":" + next);
     }
 }

@@ -62,6 +62,11 @@ record Intent(JsonNode json, JsonNode charge) {
                 || (is("requires_action") && challengeUrl().isEmpty());
     }
 
+    /** Whether it reserves money, or may come to with no further call of ours. */
+    boolean mayReserve() {
+        return is("requires_capture") || is("requires_action") || is("processing") || isLeftOpen();
+    }
+
     private String challengeUrl() {
         return json.at("/next_action/redirect_to_url/url").asString("");
     }

@@ -165,8 +165,15 @@ record Intents(Api api) {
                 }));
     }
 
+    /** A cancellation takes no metadata, and a captured intent refuses it. So the labels go first, for a restore. The hold is freed even if Stripe refuses them. */
     void release(Order order, Consumer<Operation> then) {
-        cancel(order.subject(), "", ended -> then.accept(ended.voided(order.reference(), order.metadata())));
+        post(order.subject(), "", Labels.VOID.add(order, new Form()), api.newKey(), labelled -> {
+            if (labelled.is(Intent.OBJECT) || labelled.isRefusal()) {
+                cancel(order.subject(), "", ended -> then.accept(ended.voided(order.reference(), order.metadata())));
+            } else {
+                api.errand().fail(Failure.UNKNOWN);
+            }
+        });
     }
 
     /** Gives the intent once it is canceled or captured. */
@@ -188,7 +195,7 @@ record Intents(Api api) {
 
     private void post(String id, String verb, Form form, String key, Consumer<Api.Answer> then) {
         if (Api.isId(id)) {
-            api.post("payment_intents/" + id + '/' + verb, form.expanding(CHARGE), key, then);
+            api.post("payment_intents/" + id + (verb.isEmpty() ? "" : '/' + verb), form.expanding(CHARGE), key, then);
         } else {
             api.errand().fail(Failure.REJECTED);
         }

@@ -10,10 +10,11 @@ import java.util.TreeMap;
 import pay.tessaly.engine.connector.Connector.Order;
 import tools.jackson.databind.JsonNode;
 
-/** Keeps an operation's reference and metadata in an object's metadata. An intent has those of its authorization and of its capture. */
+/** Keeps an operation's reference and metadata in an object's metadata. An intent has those of its authorization, its capture and its void. */
 enum Labels {
     OWN("tpay_"),
-    CAPTURE("tpay_capture_");
+    CAPTURE("tpay_capture_"),
+    VOID("tpay_void_");
 
     private static final String REFERENCE = "reference";
     private static final int GROUP_BYTES = 16;
@@ -31,12 +32,16 @@ enum Labels {
     }
 
     String field(String name) {
-        return "metadata[" + prefix + name + ']';
+        return "metadata[" + key(name) + ']';
+    }
+
+    String key(String name) {
+        return prefix + name;
     }
 
     /** Empty if it lacks the label. */
     String get(JsonNode object, String name) {
-        return object.path("metadata").path(prefix + name).asString("");
+        return object.path("metadata").path(key(name)).asString("");
     }
 
     /** Empty for an object that no cluster made. */
@@ -47,7 +52,8 @@ enum Labels {
     Map<String, String> metadata(JsonNode object) {
         Map<String, String> found = new TreeMap<>();
         object.path("metadata").forEachEntry((name, value) -> {
-            if (name.startsWith(prefix) && (this == CAPTURE || !name.startsWith(CAPTURE.prefix))) {
+            if (name.startsWith(prefix)
+                    && (this != OWN || !(name.startsWith(CAPTURE.prefix) || name.startsWith(VOID.prefix)))) {
                 found.put(name.substring(prefix.length()), value.asString(""));
             }
         });

@@ -177,8 +177,8 @@ public final class StripeConnector implements Connector {
                         case CAPTURE -> add.accept(intent.isCaptured() ? List.of(intent.capture()) : List.of());
                         case VOID ->
                             add.accept(
-                                    showsOrdersVoid(intent, all) && ref.part().isEmpty()
-                                            ? List.of(intent.voided(reference, Map.of()))
+                                    showsVoid(intent, all, reference, ref)
+                                            ? List.of(intent.voided(reference, Labels.VOID.metadata(intent.json())))
                                             : List.of());
                         default -> refundsOf(api, intent, add);
                     }
@@ -188,9 +188,15 @@ public final class StripeConnector implements Connector {
         }
     }
 
-    /** Nothing tells which void canceled an intent. While another has a hold or was captured, this one may have been only a spare. */
-    private static boolean showsOrdersVoid(Intent intent, List<Intent> all) {
-        return intent.isReleased() && all.stream().noneMatch(each -> each.is("requires_capture") || each.isCaptured());
+    /** Release 0.7 labelled no void. While another intent has a hold or was captured, such a one may have been only a spare. */
+    private static boolean showsVoid(Intent intent, List<Intent> all, String reference, OperationRef ref) {
+        String labelled = Labels.VOID.reference(intent.json());
+        if (!labelled.isEmpty()) {
+            return labelled.equals(reference) && (intent.isReleased() || intent.isCaptured());
+        }
+        return ref.part().isEmpty()
+                && intent.isReleased()
+                && all.stream().noneMatch(each -> each.is("requires_capture") || each.isCaptured());
     }
 
     private static void refundsOf(Api api, Intent intent, Consumer<List<Operation>> then) {

@@ -46,8 +46,8 @@ public record StripeSettings(String key, String webhookSecret, Set<String> curre
     }
 
     /** What the connector asks of Stripe's search after a restore. */
-    public static String queryOfHolds(long beforeS) {
-        return Holds.query(beforeS);
+    public static List<String> queriesOfHolds(long beforeS) {
+        return List.of(Holds.Source.CHALLENGED.before(beforeS), Holds.Source.HELD.before(beforeS));
     }
 
     public boolean isLive() {

@@ -403,15 +403,21 @@ class StripeConnectorTest {
     void onlyTheNewestHoldsAreListedAndTheOthersAreSearchedFor() {
         String held = intent("requires_capture", "");
         stripe.then(200, "{'object': 'list', 'data': [%s, %s]}".formatted(intent("succeeded", ""), held));
-        assertThat(holdsAfter("7:pi_9")).isEqualTo(new OpenHolds(List.of(HOLD), "7:search:"));
+        assertThat(holdsAfter("7:0:pi_9")).isEqualTo(new OpenHolds(List.of(HOLD), "7:1:"));
+        stripe.then(
+                200,
+                "{'object': 'search_result', 'data': [%s], 'next_page': null}"
+                        .formatted(intent("requires_action", "")));
+        assertThat(holdsAfter("7:1:")).isEqualTo(new OpenHolds(List.of(HOLD + "@pi_1"), "7:2:"));
         stripe.then(200, "{'object': 'search_result', 'data': [%s], 'next_page': 'a:b'}".formatted(held));
-        assertThat(holdsAfter("7:search:")).isEqualTo(new OpenHolds(List.of(HOLD), "7:search:a:b"));
+        assertThat(holdsAfter("7:2:")).isEqualTo(new OpenHolds(List.of(HOLD), "7:2:a:b"));
         stripe.then(200, "{'object': 'search_result', 'data': [], 'next_page': null}");
-        assertThat(holdsAfter("7:search:a:b")).isEqualTo(new OpenHolds(List.of(), ""));
+        assertThat(holdsAfter("7:2:a:b")).isEqualTo(new OpenHolds(List.of(), ""));
         assertThat(stripe.requests)
                 .map(request -> URLDecoder.decode(request.target(), UTF_8))
                 .containsExactly(
                         "/v1/payment_intents?limit=100&starting_after=pi_9&created[gte]=7",
+                        "/v1/payment_intents/search?query=metadata['tpay_challengeable']:'true' AND -status:'succeeded' AND -status:'canceled' AND created<7&limit=100",
                         "/v1/payment_intents/search?query=status:'requires_capture' AND created<7&limit=100",
                         "/v1/payment_intents/search?query=status:'requires_capture' AND created<7&limit=100&page=a:b");
     }

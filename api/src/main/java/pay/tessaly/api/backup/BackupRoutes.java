@@ -16,6 +16,7 @@ import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
+import pay.tessaly.api.UnfiledActs;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Placement;
@@ -44,33 +45,40 @@ public final class BackupRoutes {
 
     private static final long LOOK_EVERY_MS = 100;
 
-    public static final List<Route> ALL = List.of(
-            new Route("POST", "/v1/backup", Route.Access.ADMIN, exchange -> cutOnceLed(exchange, ELECTION_MS)),
-            new Route("PUT", "/v1/backup/last", Route.Access.ADMIN, BackupRoutes::noteLast),
-            new Route("GET", "/v1/backup/{shard}/image", Route.Access.ADMIN, BackupRoutes::image),
-            new Route("GET", "/v1/backup/{shard}/history", Route.Access.ADMIN, BackupRoutes::history),
-            new Route("GET", "/v1/backup/{shard}/segments", Route.Access.ADMIN, BackupRoutes::segments),
-            new Route("GET", "/v1/backup/{shard}/segment", Route.Access.ADMIN, BackupRoutes::segment));
-
     private BackupRoutes() {}
 
+    public static List<Route> all(UnfiledActs unfiled) {
+        return List.of(
+                new Route(
+                        "POST",
+                        "/v1/backup",
+                        Route.Access.ADMIN,
+                        exchange -> cutOnceLed(exchange, unfiled, ELECTION_MS)),
+                new Route("PUT", "/v1/backup/last", Route.Access.ADMIN, BackupRoutes::noteLast),
+                new Route("GET", "/v1/backup/{shard}/image", Route.Access.ADMIN, BackupRoutes::image),
+                new Route("GET", "/v1/backup/{shard}/history", Route.Access.ADMIN, BackupRoutes::history),
+                new Route("GET", "/v1/backup/{shard}/segments", Route.Access.ADMIN, BackupRoutes::segments),
+                new Route("GET", "/v1/backup/{shard}/segment", Route.Access.ADMIN, BackupRoutes::segment));
+    }
+
     /** On slow disks even a hand-over leaves a shard without a leader for seconds. */
-    private static void cutOnceLed(Exchange exchange, long patienceMs) {
+    private static void cutOnceLed(Exchange exchange, UnfiledActs unfiled, long patienceMs) {
         if (exchange.placement().workingShards().stream()
                 .allMatch(shard -> exchange.reactor().view().liveLeader(shard.id()) != Shard.NO_REPLICA_ID)) {
-            cut(exchange);
+            cut(exchange, unfiled);
         } else if (patienceMs > 0) {
             exchange.reactor()
                     .loop()
                     .schedule(
-                            LOOK_EVERY_MS, () -> exchange.run(() -> cutOnceLed(exchange, patienceMs - LOOK_EVERY_MS)));
+                            LOOK_EVERY_MS,
+                            () -> exchange.run(() -> cutOnceLed(exchange, unfiled, patienceMs - LOOK_EVERY_MS)));
         } else {
             throw Problem.unavailable("a shard has no leader");
         }
     }
 
     /** See {@link BackupBarrier} and {@link CutOrder}. */
-    private static void cut(Exchange exchange) {
+    private static void cut(Exchange exchange, UnfiledActs unfiled) {
         Placement placement = exchange.placement();
 
         long id = exchange.reactor().loop().random().nextLong(Long.MAX_VALUE);
@@ -82,7 +90,7 @@ public final class BackupRoutes {
                 holds -> {
                     Runnable done = () -> {
                         LOG.info("the key {} began a backup", exchange.keyName());
-                        new AdminActs(exchange).file(() -> answer(exchange, manifest.toBytes()));
+                        new AdminActs(exchange).record(unfiled, () -> answer(exchange, manifest.toBytes()));
                     };
                     ToLongFunction<Shard> ids = shard -> shard.kind().equals(ShardKinds.CHECKOUT)
                             ? holds.get(shard.index()).number()

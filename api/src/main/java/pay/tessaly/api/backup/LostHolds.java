@@ -6,6 +6,7 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,8 @@ public record LostHolds(GatewayLinks links, Function<Reactor, Gateways> gateways
 
     /** The id of the cluster whose operator has given the providers' whole lists. Each restore changes the id. */
     private static final Setting<Long> LISTED_IN = Setting.number("holds-listed-in");
+
+    private record Listed(String text, OperationRef ref) {}
 
     public List<Route> routes() {
         return List.of(
@@ -96,7 +99,7 @@ public record LostHolds(GatewayLinks links, Function<Reactor, Gateways> gateways
     }
 
     private static @Nullable OperationRef holdOf(Exchange exchange, String reference) {
-        OperationRef ref = new References(exchange.placement().clusterName()).parse(reference);
+        OperationRef ref = new References(exchange.placement().clusterName()).parse(OpenHolds.referenceIn(reference));
         return ref != null && ref.kind() == OperationRef.Kind.AUTHORIZATION ? ref : null;
     }
 
@@ -111,7 +114,7 @@ public record LostHolds(GatewayLinks links, Function<Reactor, Gateways> gateways
                             () -> exchange.onceSpread(() -> releaseFirst(exchange, List.of())));
             return;
         }
-        List<OperationRef> refs = new ArrayList<>();
+        List<Listed> refs = new ArrayList<>();
         for (String reference : body.texts("references")) {
             OperationRef ref = holdOf(exchange, reference);
             if (ref == null) {
@@ -120,28 +123,27 @@ public record LostHolds(GatewayLinks links, Function<Reactor, Gateways> gateways
                         "must be that of an authorization of this cluster, as in "
                                 + exchange.placement().clusterName() + ":a:CHECKOUT::1");
             }
-            refs.add(ref);
+            refs.add(new Listed(reference, ref));
         }
         if (refs.size() > MAX_LISTED) {
             throw body.invalid("references", "must be at most " + MAX_LISTED);
         }
-        List<OperationRef> lost = new ArrayList<>();
+        List<Listed> lost = new ArrayList<>();
         Fanout.forEach(
                 refs,
-                (ref, next) -> ifUnknown(exchange, ref.owner(), next, () -> {
-                    lost.add(ref);
+                (listed, next) -> ifUnknown(exchange, listed.ref.owner(), next, () -> {
+                    lost.add(listed);
                     next.run();
                 }),
                 () -> releaseFirst(exchange, lost));
     }
 
     /** Only one, so that no rate limit can make a call fail again and again. The answer names the others. */
-    private void releaseFirst(Exchange exchange, List<OperationRef> lost) {
-        var references = new References(exchange.placement().clusterName());
-        List<String> left = lost.stream().skip(1).map(references::reference).toList();
+    private void releaseFirst(Exchange exchange, List<Listed> lost) {
+        List<String> left = lost.stream().skip(1).map(Listed::text).toList();
         Consumer<List<GatewayOperation>> release = holds -> Fanout.forEach(
                 holds,
-                (hold, done) -> send(exchange, lost.getFirst().owner(), hold, done),
+                (hold, done) -> send(exchange, lost.getFirst().ref.owner(), hold, done),
                 () -> exchange.json(
                         200,
                         json -> json.writeNumberProperty("voided", holds.size()).writePOJOProperty("left", left)));
@@ -153,25 +155,29 @@ public record LostHolds(GatewayLinks links, Function<Reactor, Gateways> gateways
     }
 
     /** A checkout is saved before its authorization leaves, so one that is still unknown after the search didn't make what that shows. */
-    private void findIfLost(Exchange exchange, OperationRef ref, Consumer<List<GatewayOperation>> then) {
-        new EveryGateway(gateways.apply(exchange.reactor()), true)
-                .search(
-                        ref,
-                        (result, found) -> exchange.run(() -> {
-                            if (found.isEmpty()) {
-                                throw result == GatewayResult.Nothing.NOT_FOUND
-                                        ? new Problem(
-                                                409, "not_shown", "no gateway shows an authorization of " + ref.owner())
-                                        : Problem.unavailable("a gateway's search doesn't answer");
-                            }
-                            ifUnknown(
-                                    exchange,
-                                    ref.owner(),
-                                    () -> then.accept(List.of()),
-                                    () -> then.accept(found.stream()
-                                            .filter(each -> each.traceStatus() != Trace.Status.DECLINED)
-                                            .toList()));
-                        }));
+    private void findIfLost(Exchange exchange, Listed listed, Consumer<List<GatewayOperation>> then) {
+        OperationRef ref = listed.ref;
+        BiConsumer<GatewayResult, List<GatewayOperation>> take = (result, found) -> exchange.run(() -> {
+            if (found.isEmpty()) {
+                throw result == GatewayResult.Nothing.NOT_FOUND
+                        ? new Problem(409, "not_shown", "no gateway shows an authorization of " + ref.owner())
+                        : Problem.unavailable("a gateway's search doesn't answer");
+            }
+            ifUnknown(
+                    exchange,
+                    ref.owner(),
+                    () -> then.accept(List.of()),
+                    () -> then.accept(found.stream()
+                            .filter(each -> each.traceStatus() != Trace.Status.DECLINED)
+                            .toList()));
+        });
+        var everyGateway = new EveryGateway(gateways.apply(exchange.reactor()), true);
+        String operation = OpenHolds.idIn(listed.text);
+        if (operation.isEmpty()) {
+            everyGateway.search(ref, take);
+        } else {
+            everyGateway.search(ref, operation, take);
+        }
     }
 
     private static void ifUnknown(Exchange exchange, String id, Runnable ifKnown, Runnable then) {

@@ -41,7 +41,7 @@ import pay.tessaly.money.saga.Verdict;
 
 /**
  * Books the payouts, refunds and late facts that the gateway's feed has and the backup lacks, and finds the sellers whose
- * balances are too high because one can't be booked. It works from the open breaks, and can be repeated at any point.
+ * balances may be too high because one can't be booked, or was divided in doubt. It works from the open breaks, and can be repeated at any point.
  * A checkout that the books lack credits no seller, and gets its losses when it is sent again.
  */
 final class LostPayments {
@@ -137,7 +137,10 @@ final class LostPayments {
         Difference difference = found.difference();
         Movement row = difference.either();
         OperationRef ref = references.parse(difference.reference());
-        if (ref != null && difference.cause() == Difference.Cause.UNKNOWN_ROW) {
+        if (difference.cause() == Difference.Cause.SHARES_IN_DOUBT) {
+            var capture = new OperationRef(OperationRef.Kind.CAPTURE, difference.checkout(), "", 1);
+            overstateSellersIfKnown(capture, found, done);
+        } else if (ref != null && difference.cause() == Difference.Cause.UNKNOWN_ROW) {
             judgeUnknown(found, ref, done);
         } else if (ref == null || !difference.isLostRow() || row.type() == Movement.Type.CAPTURE) {
             done.run();
@@ -202,13 +205,17 @@ final class LostPayments {
                 overstate(ref.owner(), found);
                 done.run();
             } else {
-                find(ref, ref.owner(), checkout -> {
-                    if (checkout != null) {
-                        overstateSellers(Checkout.read(ref.owner(), checkout), found);
-                    }
-                    done.run();
-                });
+                overstateSellersIfKnown(ref, found, done);
             }
+        });
+    }
+
+    private void overstateSellersIfKnown(OperationRef ref, Break found, Runnable done) {
+        find(ref, ref.owner(), checkout -> {
+            if (checkout != null) {
+                overstateSellers(Checkout.read(ref.owner(), checkout), found);
+            }
+            done.run();
         });
     }
 

@@ -92,7 +92,7 @@ public record PayoutOpening(GatewayLinks links, Function<Reactor, Gateways> gate
             Exchange exchange, OperationRef ref, GatewayOperation shown, Set<OperationRef> booked, Runnable done) {
         Shard owner = exchange.placement().owner(ShardKinds.of(ref), ref.owner());
         if (ref.kind() == OperationRef.Kind.CAPTURE) {
-            var again = new RestorationCommand.ReadAgain(ref.owner());
+            var again = new RestorationCommand.ReadAgain(ref.owner(), ref.part());
             exchange.requireLevel(again.since());
             exchange.write(owner, again, _ -> done.run());
             return;

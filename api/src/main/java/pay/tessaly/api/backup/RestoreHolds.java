@@ -19,7 +19,7 @@ public final class RestoreHolds {
                         new LedgerCommand.OfFinance(new FinanceCommand.PlaceHold(
                                 each.getKey(),
                                 prefix(exchange) + each.getValue(),
-                                "the balance may lack the payment in break " + each.getValue()
+                                "the balance may lack the payment or share in break " + each.getValue()
                                         + ", which a restore lost",
                                 exchange.keyName())),
                         _ -> done.run()),
@@ -38,7 +38,7 @@ public final class RestoreHolds {
                 throw new Problem(
                         409,
                         "loss_unbooked",
-                        "the balance may still lack the payment in break " + open
+                        "the balance may still lack the payment or share in break " + open
                                 + "; have it sent again, or resolve the break");
             }
             lost.requirePosted();

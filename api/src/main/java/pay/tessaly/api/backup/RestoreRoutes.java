@@ -8,7 +8,6 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import pay.tessaly.api.AdminActs;
 import pay.tessaly.api.DirectoryWrites;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
@@ -16,6 +15,7 @@ import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Trait;
 import pay.tessaly.api.SettingsRead;
+import pay.tessaly.api.UnfiledActs;
 import pay.tessaly.cluster.archive.control.ArchiveControl;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.StandbySetting;
@@ -39,7 +39,7 @@ public final class RestoreRoutes {
 
     private RestoreRoutes() {}
 
-    public static List<Route> all(ArchiveControl archive, GatewayLinks links) {
+    public static List<Route> all(ArchiveControl archive, GatewayLinks links, UnfiledActs unfiled) {
         StandbyPromotion standby = new StandbyPromotion(archive, new OldNodes(links), new UnarchivedPayments());
         return List.of(
                 new Route("GET", "/v1/restore", Route.Access.READ, new SettingsRead(RestoreRoutes::show)),
@@ -49,7 +49,8 @@ public final class RestoreRoutes {
                 new Route("POST", "/v1/restore/gateways", Route.Access.ADMIN, RestoreRoutes::confirmGateways)
                         .judging("names"),
                 new Route("POST", "/v1/restore/book", Route.Access.ADMIN, RestoreRoutes::book),
-                new Route("POST", "/v1/restore/fail", Route.Access.ADMIN, RestoreRoutes::fail).judging("ids"),
+                new Route("POST", "/v1/restore/fail", Route.Access.ADMIN, exchange -> fail(exchange, unfiled))
+                        .judging("ids"),
                 new Route("POST", "/v1/restore/resume", Route.Access.ADMIN, RestoreRoutes::resume),
                 new Route("DELETE", "/v1/restore", Route.Access.ADMIN, RestoreRoutes::finish));
     }
@@ -154,7 +155,7 @@ public final class RestoreRoutes {
                         .writePOJOProperty("overstated", lost.overstated().keySet()));
     }
 
-    private static void fail(Exchange exchange) {
+    private static void fail(Exchange exchange, UnfiledActs unfiled) {
         requirePromoted(exchange);
         Fields body = exchange.body(Set.of("ids", "which"));
         if (body.has("ids") == body.has("which")
@@ -168,16 +169,12 @@ public final class RestoreRoutes {
         UnsentTransfers.fail(
                 exchange,
                 keys,
-                found -> new AdminActs(exchange)
-                        .fileIf(
-                                !found.failed().isEmpty(),
-                                () -> exchange.json(
-                                        200,
-                                        json -> json.writeNumberProperty(
-                                                        "failed", found.failed().size())
-                                                .writeNumberProperty(
-                                                        "waiting",
-                                                        found.waiting().size()))));
+                unfiled,
+                found -> exchange.json(
+                        200,
+                        json -> json.writeNumberProperty(
+                                        "failed", found.failed().size())
+                                .writeNumberProperty("waiting", found.waiting().size())));
     }
 
     private static boolean isKey(String text) {

@@ -5,9 +5,11 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import pay.tessaly.api.AdminActs;
 import pay.tessaly.api.AllShards;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
+import pay.tessaly.api.UnfiledActs;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.recovery.RecoveryQuery;
@@ -22,14 +24,21 @@ record UnsentTransfers(Set<String> waiting, Set<String> failed) {
     private static final List<String> KINDS = List.of(RecoveryQuery.FindUnsent.REFUND, RecoveryQuery.FindUnsent.PAYOUT);
 
     /** @param ids none for all that are unsent. Unless each names just one that is unsent or failed, none is failed */
-    static void fail(Exchange exchange, List<String> ids, Consumer<UnsentTransfers> then) {
+    static void fail(Exchange exchange, List<String> ids, UnfiledActs unfiled, Consumer<UnsentTransfers> then) {
         ask(exchange, ids.stream().flatMap(UnsentTransfers::namesOf).toList(), false, found -> {
             List<String> names = ids.stream().map(found::require).toList();
+            if (found.waiting.isEmpty()) {
+                then.accept(found);
+                return;
+            }
             exchange.noteEffect();
-            ask(exchange, names, true, now -> {
-                names.forEach(now::require);
-                then.accept(now);
-            });
+            new AdminActs(exchange)
+                    .record(
+                            unfiled,
+                            () -> ask(exchange, names, true, now -> {
+                                names.forEach(now::require);
+                                then.accept(now);
+                            }));
         });
     }
 

@@ -5,6 +5,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.api.AdminActs;
@@ -13,6 +14,7 @@ import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Route.Trait;
 import pay.tessaly.api.Scope;
+import pay.tessaly.api.UnfiledActs;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.placement.Placement;
@@ -31,7 +33,7 @@ public final class ConsoleRoutes {
     private ConsoleRoutes() {}
 
     /** @param sandbox empty unless {@code tpay up} started this node */
-    public static List<Route> of(Node node, OverviewHistory overviews, List<Route> sandbox) {
+    public static List<Route> of(Node node, OverviewHistory overviews, List<Route> sandbox, UnfiledActs unfiled) {
         PaymentLists lists = new PaymentLists(node);
         List<Route> routes = new ArrayList<>(List.of(
                 new Route("GET", "/v1/session", Access.READ, exchange -> session(exchange, node, !sandbox.isEmpty()))
@@ -46,9 +48,18 @@ public final class ConsoleRoutes {
                 Route.searching("/v1/waiting-checkouts", WaitingCheckouts::list).alsoFor(Scope.SUPPORT),
                 new Route("GET", "/v1/checkouts/{id}/refund-preview", Access.READ, RefundPreviews::serve)
                         .alsoFor(Scope.CHECKOUT, Scope.SUPPORT),
-                new Route("GET", "/v1/checkouts/{id}/timeline", Access.READ, exchange -> inspect(exchange, false))
+                new Route(
+                                "GET",
+                                "/v1/checkouts/{id}/timeline",
+                                Access.READ,
+                                exchange -> inspect(exchange, false, Runnable::run))
                         .alsoFor(Scope.CHECKOUT, Scope.SUPPORT),
-                new Route("POST", "/v1/checkouts/{id}/redrive", Access.ADMIN, exchange -> inspect(exchange, true))
+                new Route(
+                                "POST",
+                                "/v1/checkouts/{id}/redrive",
+                                Access.ADMIN,
+                                exchange ->
+                                        inspect(exchange, true, show -> new AdminActs(exchange).record(unfiled, show)))
                         .judging("id")));
         routes.add(SettleRoute.ROUTE);
         routes.addAll(sandbox);
@@ -78,7 +89,7 @@ public final class ConsoleRoutes {
         return digits;
     }
 
-    private static void inspect(Exchange exchange, boolean redrive) {
+    private static void inspect(Exchange exchange, boolean redrive, Consumer<Runnable> beforeAnswer) {
         String id = exchange.id(3, "id");
         exchange.read(
                 exchange.placement().owner(ShardKinds.CHECKOUT, id),
@@ -91,7 +102,7 @@ public final class ConsoleRoutes {
                     }
                     var view = new TimelineView(exchange, Inspection.read(answer));
                     List<Long> refundable = answer.remaining() == 0 ? List.of() : answer.list(Decoder::number);
-                    new AdminActs(exchange).fileIf(redrive, () -> view.answer(refundable));
+                    beforeAnswer.accept(() -> view.answer(refundable));
                 });
     }
 }

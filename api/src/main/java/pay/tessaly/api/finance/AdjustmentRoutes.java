@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import java.util.List;
 import java.util.Set;
 import pay.tessaly.api.Allowance;
+import pay.tessaly.api.AuditedRequest;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
@@ -119,16 +120,18 @@ public final class AdjustmentRoutes {
     }
 
     private static void claimTax(Exchange exchange, Entry entry) {
-
+        var adjust = new FinanceCommand.Adjust(
+                entry,
+                exchange.placement().featureLevel().atLeast(FeatureLevel.V0_8) ? AuditedRequest.of(exchange) : "");
         new TaxWithdrawal(
                         exchange,
                         entry.currency(),
                         entry.split().amount(),
-                        reading -> new FinanceCommand.ClaimTax(entry, reading))
+                        reading -> new FinanceCommand.ClaimTax(adjust, reading))
                 .ask(answer -> {
                     Verdict verdict = TaxWithdrawal.verdict(answer);
                     if (verdict == Verdict.OK) {
-                        postClaimed(exchange, entry);
+                        postClaimed(exchange, adjust);
                         return;
                     }
                     // Another copy of this request may be what has taken the tax.
@@ -140,10 +143,11 @@ public final class AdjustmentRoutes {
     }
 
     /** The home shard will post it anyway, and its claim has named who asked. */
-    private static void postClaimed(Exchange exchange, Entry entry) {
+    private static void postClaimed(Exchange exchange, FinanceCommand.Adjust adjust) {
+        Entry entry = adjust.entry();
         exchange.write(
                 Ledgers.of(exchange, entry.seller()),
-                new LedgerCommand.OfFinance(new FinanceCommand.Adjust(entry)),
+                new LedgerCommand.OfFinance(adjust),
                 answer -> show(exchange, entry.seller(), answer));
     }
 

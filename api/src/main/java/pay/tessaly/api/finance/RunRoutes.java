@@ -5,11 +5,13 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import pay.tessaly.api.Allowance;
+import pay.tessaly.api.AuditedRequest;
 import pay.tessaly.api.CardCheck;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.GatewayJson;
 import pay.tessaly.api.Problem;
+import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Route.Trait;
@@ -33,6 +35,7 @@ import pay.tessaly.money.finance.Schedule;
 import pay.tessaly.money.finance.Tally;
 import pay.tessaly.money.finance.Terms;
 import pay.tessaly.money.journal.Split;
+import pay.tessaly.money.ledger.LedgerCommand;
 import pay.tessaly.money.saga.Verdict;
 
 /** Payout runs and their schedules. */
@@ -224,19 +227,31 @@ public final class RunRoutes {
         }
     }
 
-    private static void stopSchedule(Exchange exchange) {
-        screenId(exchange, Subject.SCHEDULE, id -> writeSchedule(exchange, new FinanceCommand.StopSchedule(id)));
+    private static void writeSchedule(Exchange exchange, FinanceCommand.AddSchedule add) {
+        String request = AuditedRequest.of(exchange, ScheduleFields.chosenFor(add));
+        exchange.write(
+                Ledgers.home(exchange),
+                Requesters.signWithRequest(exchange, request, new LedgerCommand.OfFinance(add)),
+                answer -> {
+                    if (Schedule.read(answer.fork()).stopped()) {
+                        throw new Problem(
+                                409,
+                                "already_stopped",
+                                "the schedule with this id was stopped; a new one needs a new id");
+                    }
+                    showSchedule(exchange, answer);
+                });
     }
 
-    private static void writeSchedule(Exchange exchange, FinanceCommand command) {
-        Ledgers.write(exchange, Ledgers.home(exchange), command, answer -> {
-            if (command instanceof FinanceCommand.AddSchedule
-                    && Schedule.read(answer.fork()).stopped()) {
-                throw new Problem(
-                        409, "already_stopped", "the schedule with this id was stopped; a new one needs a new id");
-            }
-            showSchedule(exchange, answer);
-        });
+    private static void stopSchedule(Exchange exchange) {
+        screenId(
+                exchange,
+                Subject.SCHEDULE,
+                id -> Ledgers.write(
+                        exchange,
+                        Ledgers.home(exchange),
+                        new FinanceCommand.StopSchedule(id),
+                        answer -> showSchedule(exchange, answer)));
     }
 
     private static void readSchedule(Exchange exchange) {

@@ -3,10 +3,12 @@ package pay.tessaly.api.finance;
 import java.time.DateTimeException;
 import java.time.ZoneId;
 import java.util.List;
+import java.util.Map;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Fields;
 import pay.tessaly.api.Times;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.shard.Timetable;
 import pay.tessaly.money.finance.FinanceCommand;
@@ -27,17 +29,26 @@ final class ScheduleFields {
                         other, body.has("cron") ? "can't be given beside cron" : "is only for a schedule with cron");
             }
         }
-        return body.has("cron")
-                ? byCron(exchange, id, body, terms)
-                : new FinanceCommand.AddSchedule(id, byInterval(body, terms));
+        return body.has("cron") ? byCron(exchange, id, body, terms) : byInterval(exchange, id, body, terms);
     }
 
-    private static Schedule.Plan byInterval(Fields body, Terms terms) {
+    private static FinanceCommand.AddSchedule byInterval(Exchange exchange, String id, Fields body, Terms terms) {
         long firstAtMs = body.has("first_at") ? Times.startMs("first_at", body.text("first_at")) : 0;
         if (body.has("first_at") && firstAtMs <= 0) {
             throw body.invalid("first_at", "must be after 1970");
         }
-        return new Schedule.Plan(terms, body.whole("every_s", 1, MAX_EVERY_S) * 1000, firstAtMs);
+        var plan = new Schedule.Plan(terms, body.whole("every_s", 1, MAX_EVERY_S) * 1000, firstAtMs);
+        boolean choosesTime =
+                firstAtMs == 0 && exchange.placement().featureLevel().atLeast(FeatureLevel.V0_8);
+        return new FinanceCommand.AddSchedule(
+                id, plan, choosesTime ? exchange.reactor().loop().wallMs() + plan.everyMs() : 0);
+    }
+
+    /** What a repeat after a restore must add to the body, to get the same times. */
+    static Map<String, String> chosenFor(FinanceCommand.AddSchedule add) {
+        return add.plan().isCron() || add.chosenAtMs() == 0
+                ? Map.of()
+                : Map.of("first_at", Json.time(add.chosenAtMs()));
     }
 
     private static FinanceCommand.AddSchedule byCron(Exchange exchange, String id, Fields body, Terms terms) {

@@ -11,6 +11,7 @@ import pay.tessaly.api.Fields;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Trait;
+import pay.tessaly.api.UnfiledActs;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.directory.ClusterStatus;
@@ -44,10 +45,10 @@ public final class ClusterRoutes {
     /** Whether this node has asked for the founding, and has yet to say that it happened. */
     private final AtomicBoolean asked = new AtomicBoolean();
 
-    public ClusterRoutes(Node node, GatewayLinks links) {
+    public ClusterRoutes(Node node, GatewayLinks links, UnfiledActs unfiled) {
         earlier = new EarlierClusters(node, links);
         this.node = node;
-        inspector = new ClusterInspector(node);
+        inspector = new ClusterInspector(node, unfiled);
     }
 
     public List<Route> routes() {

@@ -43,7 +43,7 @@ record HoldsCheck(Adapter adapter, Sandbox sandbox) {
             if (page == null) {
                 throw new Breach("GET /v1/holds got status %d, and no list `references`".formatted(answer.status()));
             }
-            references.addAll(page.references());
+            page.references().forEach(each -> references.add(OpenHolds.referenceIn(each)));
             after = page.next();
         } while (!after.isEmpty());
         return references;

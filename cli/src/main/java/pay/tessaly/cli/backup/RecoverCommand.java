@@ -259,11 +259,12 @@ public final class RecoverCommand extends RemoteCommand implements Callable<Inte
         lines.add("%d lost payouts, refunds and late facts are booked, and their breaks will close."
                 .formatted(report.path("booked").asInt()));
         if (report.path("overstated_count").asInt() > 0) {
-            lines.add("%d sellers %s, since a lost payout, refund or chargeback of theirs isn't booked: %s"
-                    .formatted(
-                            report.path("overstated_count").asInt(),
-                            resume || finish ? "are on hold" : "will be held by --resume",
-                            joined(report.path("overstated"))));
+            lines.add(
+                    "%d sellers %s, since a lost payout, refund or chargeback of theirs isn't booked, or has its shares in doubt: %s"
+                            .formatted(
+                                    report.path("overstated_count").asInt(),
+                                    resume || finish ? "are on hold" : "will be held by --resume",
+                                    joined(report.path("overstated"))));
         }
         if (paused && report.path("unsent_count").asInt() > 0) {
             lines.add(

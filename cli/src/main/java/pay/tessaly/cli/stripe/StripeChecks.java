@@ -105,10 +105,11 @@ final class StripeChecks {
             });
         }
         check("a transfer that Stripe refuses fails with Stripe's code", this::refuseTransfer);
-        check(
-                "the search for open holds is accepted",
-                () -> stripe.get("/v1/payment_intents/search?query="
-                        + URLEncoder.encode(StripeSettings.queryOfHolds(startS), UTF_8)));
+        check("the search for open holds is accepted", () -> {
+            for (String query : StripeSettings.queriesOfHolds(startS)) {
+                stripe.get("/v1/payment_intents/search?query=" + URLEncoder.encode(query, UTF_8));
+            }
+        });
         check("a dispute is booked", () -> {
             order("disputed", "pm_card_createDispute", "", "completed");
             await(

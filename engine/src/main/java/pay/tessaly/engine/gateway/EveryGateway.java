@@ -29,17 +29,27 @@ public record EveryGateway(Gateways gateways, boolean asksRetired) {
 
     /** Like {@link Gateway#searchAny}. Of a payout that several have, it gives the operations of the one that has got furthest. */
     public void search(OperationRef ref, BiConsumer<GatewayResult, List<GatewayOperation>> then) {
+        find(ref, (gateway, done) -> gateway.searchAny(ref, done), then);
+    }
+
+    /** The same for an operation that is known by its id. */
+    public void search(OperationRef ref, String operation, BiConsumer<GatewayResult, List<GatewayOperation>> then) {
+        find(ref, (gateway, done) -> gateway.readWithTerms(ref, operation, done), then);
+    }
+
+    private void find(
+            OperationRef ref,
+            BiConsumer<Gateway, BiConsumer<GatewayResult, List<GatewayOperation>>> ask,
+            BiConsumer<GatewayResult, List<GatewayOperation>> then) {
         askEach(
-                (place, done) -> gateways.at(place)
-                        .gateway()
-                        .searchAny(
-                                ref,
-                                (result, found) -> done.accept(new Answer(
-                                        result,
-                                        found.stream()
-                                                .map(each -> each.at(GatewayNumber.at(
-                                                        place, gateways.roster().count())))
-                                                .toList()))),
+                (place, done) -> ask.accept(
+                        gateways.at(place).gateway(),
+                        (result, found) -> done.accept(new Answer(
+                                result,
+                                found.stream()
+                                        .map(each -> each.at(GatewayNumber.at(
+                                                place, gateways.roster().count())))
+                                        .toList()))),
                 answers -> {
                     Answer best = answers.stream()
                             .filter(answer -> !answer.operations.isEmpty())

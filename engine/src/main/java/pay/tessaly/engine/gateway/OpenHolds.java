@@ -11,11 +11,27 @@ import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 
 /**
- * One page of a gateway's list of the authorizations that still reserve money.
+ * One page of a gateway's list of the authorizations that still reserve money, or may yet.
  *
+ * @param references each {@linkplain #withId has its id too} if no search shows it
  * @param next the cursor of the next page, or empty if this is the last
  */
 public record OpenHolds(List<String> references, String next) {
+    private static final char BEFORE_ID = '@';
+
+    public static String withId(String reference, String operation) {
+        return reference + BEFORE_ID + operation;
+    }
+
+    public static String referenceIn(String listed) {
+        return listed.indexOf(BEFORE_ID) < 0 ? listed : listed.substring(0, listed.indexOf(BEFORE_ID));
+    }
+
+    /** Empty if it has none. */
+    public static String idIn(String listed) {
+        return listed.indexOf(BEFORE_ID) < 0 ? "" : listed.substring(listed.indexOf(BEFORE_ID) + 1);
+    }
+
     public static Request request(String key, String after) {
         return Request.get(
                 "/v1/holds?after=" + URLEncoder.encode(after, StandardCharsets.UTF_8),

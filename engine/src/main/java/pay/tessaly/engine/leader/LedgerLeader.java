@@ -15,9 +15,12 @@ import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.query.JournalPage;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryQuery;
+import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.money.finance.Finance;
+import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.finance.FinanceQuery;
+import pay.tessaly.money.finance.RestoreProgress;
 import pay.tessaly.money.journal.Journal;
 import pay.tessaly.money.journal.LegId;
 import pay.tessaly.money.ledger.Ledger;
@@ -41,9 +44,12 @@ public final class LedgerLeader extends SagaLeader {
     /** The level at which the old payouts were last found indexed. V0_7 stores that fact anew, and searches get 503 until it has. */
     private FeatureLevel oldPayoutsIndexedAt = FeatureLevel.V0_2;
 
+    private RestoreProgress toldOfRestore;
+
     public LedgerLeader(ShardContext context, Leader leader, Ledger ledger, LedgerDuties.Factory backOffice) {
         super(context, leader, ledger);
         this.ledger = ledger;
+        toldOfRestore = ledger.finance().restore();
 
         releases = new TimedReleases(
                 context.reactor(),
@@ -89,6 +95,7 @@ public final class LedgerLeader extends SagaLeader {
 
     @Override
     public void tick() {
+        followRestore();
         super.tick();
         duties.tick();
         releases.tick();
@@ -104,6 +111,18 @@ public final class LedgerLeader extends SagaLeader {
         }
     }
 
+    /** It goes into the log ahead of any command that the new stage allows. */
+    private void followRestore() {
+        if (recovery != null && ledger.level().atLeast(FeatureLevel.V0_8)) {
+            RestoreProgress next = toldOfRestore.after(
+                    RecoveryStage.progressOf(context.reactor().view().placement()));
+            if (!next.equals(toldOfRestore)) {
+                toldOfRestore = next;
+                leader.propose(new LedgerCommand.OfFinance(new FinanceCommand.FollowRestore(next)));
+            }
+        }
+    }
+
     @Override
     public void end() {
         super.end();
@@ -113,6 +132,7 @@ public final class LedgerLeader extends SagaLeader {
 
     @Override
     public Decision admit(Decoder in) {
+        followRestore();
         LedgerCommand command = LedgerCommand.read(in);
         if (command instanceof LedgerCommand.Settle(Outcome outcome) && Callback.isNext(in)) {
             return take(Callback.read(outcome, in));

@@ -27,6 +27,7 @@ import pay.tessaly.money.checkout.RestorationCommand;
 import pay.tessaly.money.part.EnclosingHistory;
 import pay.tessaly.money.part.PartTag;
 import pay.tessaly.money.reconcile.Break;
+import pay.tessaly.money.reconcile.Difference;
 import pay.tessaly.money.reconcile.Movement;
 import pay.tessaly.money.reconcile.ReconcileCommand;
 import pay.tessaly.money.saga.GatewayCall;
@@ -137,14 +138,16 @@ final class DoubtedCheckouts {
     }
 
     /** A capture that was pending and hidden when the record was read gets its row only afterwards. */
-    private void onLostRow(String id, Movement row) {
-        var again = new RestorationCommand.ReadAgain(id);
+    private void onLostRow(Difference lost) {
+        String id = lost.checkout();
+        OperationRef capture = references.parse(lost.reference());
         if (!isLookingUp(id)
-                && row.type() == Movement.Type.CAPTURE
-                && shard.level().atLeast(again.since())
+                && lost.either().type() == Movement.Type.CAPTURE
+                && capture != null
+                && shard.level().atLeast(FeatureLevel.V0_8)
                 && shard.ownership().owns(id)
                 && findUnfinished(id) != null) {
-            leader.propose(again);
+            leader.propose(new RestorationCommand.ReadAgain(id, capture.part()));
         }
     }
 

@@ -7,7 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import pay.tessaly.money.reconcile.Break;
 import pay.tessaly.money.reconcile.Breaks;
@@ -19,16 +19,15 @@ final class LostRows {
     static final int BREAKS_A_TURN = 2000;
 
     private final Breaks breaks;
-    private final BiConsumer<String, Movement> onRow;
+    private final Consumer<Difference> onRow;
     private final Map<String, IntList> byCheckout = new HashMap<>();
 
-    /** Those that aren't captures, and so may make a balance too high. */
+    /** Those that may make a balance too high: the rows that aren't captures, and the chargebacks whose shares are in doubt. */
     private final BitSet losses = new BitSet();
 
     private int readUpTo;
 
-    /** @param onRow gets each row with its checkout */
-    LostRows(Breaks breaks, BiConsumer<String, Movement> onRow) {
+    LostRows(Breaks breaks, Consumer<Difference> onRow) {
         this.breaks = breaks;
         this.onRow = onRow;
     }
@@ -42,7 +41,9 @@ final class LostRows {
             if (mayBeLost(found) && !checkout.isEmpty()) {
                 byCheckout.computeIfAbsent(checkout, _ -> new IntArrayList(2)).add(readUpTo);
                 losses.set(readUpTo, found.difference().either().type() != Movement.Type.CAPTURE);
-                onRow.accept(checkout, found.difference().either());
+                onRow.accept(found.difference());
+            } else if (dividesInDoubt(found)) {
+                losses.set(readUpTo);
             }
         }
         return page.size() < BREAKS_A_TURN;
@@ -50,6 +51,10 @@ final class LostRows {
 
     private static boolean mayBeLost(Break found) {
         return found.difference().isLostRow() || found.difference().cause() == Difference.Cause.UNKNOWN_ROW;
+    }
+
+    private static boolean dividesInDoubt(Break found) {
+        return found.difference().cause() == Difference.Cause.SHARES_IN_DOUBT;
     }
 
     List<Break> of(String checkout) {
@@ -66,7 +71,7 @@ final class LostRows {
     private List<Break> stillOpen(IntStream numbers, int limit) {
         return numbers.mapToObj(breaks::find)
                 .filter(Objects::nonNull)
-                .filter(found -> found.isOpen() && mayBeLost(found))
+                .filter(found -> found.isOpen() && (mayBeLost(found) || dividesInDoubt(found)))
                 .limit(limit)
                 .toList();
     }

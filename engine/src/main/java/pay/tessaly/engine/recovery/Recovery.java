@@ -18,6 +18,7 @@ import pay.tessaly.engine.gateway.ShardFeed;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.checkout.Restoration;
 import pay.tessaly.money.checkout.RestorationCommand;
 import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.ledger.Ledger;
@@ -128,12 +129,18 @@ public final class Recovery implements Calls {
                 untraced.add(ref.owner());
             }
         }
-        if ((stage() == RecoveryStage.LIVE && !lostTransfers.mayBeForgotten(ref))
+        if ((stage() == RecoveryStage.LIVE && !lostTransfers.mayBeForgotten(ref) && !mayRepeatHiddenCapture(ref))
                 || (ref.kind() != Kind.PAYOUT && untraced.contains(ref.owner()))) {
             dispatcher.start(call);
         } else {
             held.add(call, false);
         }
+    }
+
+    private boolean mayRepeatHiddenCapture(OperationRef ref) {
+        return ref.kind() == Kind.CAPTURE
+                && sagaOf(ref) instanceof Checkout checkout
+                && Restoration.mayHaveHiddenCapture(checkout);
     }
 
     private boolean isFirstCallOfUntraced(OperationRef ref) {

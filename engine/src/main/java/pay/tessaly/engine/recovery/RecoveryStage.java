@@ -6,6 +6,7 @@ import java.util.TreeMap;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Setting;
 import pay.tessaly.engine.shard.Intake;
+import pay.tessaly.money.finance.RestoreProgress;
 
 /**
  * How far a cluster has come since a restore. Only an operator moves it on, and it never goes back, so a node with old
@@ -62,6 +63,14 @@ public enum RecoveryStage {
             settings.putAll(OUTWAITED.to(newClusterId));
         }
         return settings;
+    }
+
+    /** What the ledger shards are to know of it. */
+    public static RestoreProgress progressOf(Placement placement) {
+        RecoveryStage stage = of(placement);
+        return stage == LIVE
+                ? RestoreProgress.NONE
+                : new RestoreProgress(backupAtMs(placement), RestoreProgress.Stage.valueOf(stage.name()));
     }
 
     /** Only for a cluster that isn't {@link #LIVE}. */

@@ -27,6 +27,7 @@ public final class LegBalance implements Encodable {
     private static final int DISPUTE_SHARES = 9;
     private static final int DISPUTE_STORY = 10;
     private static final int EARLY_REFUNDS = 11;
+    private static final int UNSOLD_SHARE = 12;
 
     /** What the check of an upgrade from release 0.2 reads of a record. */
     public record Totals(
@@ -74,6 +75,9 @@ public final class LegBalance implements Encodable {
     long unsold;
     long held;
     long excess;
+
+    /** The part of {@link #refunded} that is {@link #unsold}. It lacks whatever was unsold below V0_8. */
+    Split unsoldShare = Split.whole(0);
 
     /** The break that has the excess, or 0. */
     int breakNumber;
@@ -324,6 +328,7 @@ public final class LegBalance implements Encodable {
                 || !disputeShares.isEmpty()
                 || !disputeStory.isEmpty()
                 || !earlyRefunds.isEmpty()
+                || unsoldShare.amount() > 0
                 || past.restores() > 0;
         if (!capture.isEmpty() || mayBeUneven || hasFields) {
             out.text(capture)
@@ -358,6 +363,7 @@ public final class LegBalance implements Encodable {
                             earlyRefunds.isEmpty()
                                     ? null
                                     : to -> to.list(earlyRefunds, SharedCapture.EarlyRefund::write))
+                    .nested(UNSOLD_SHARE, unsoldShare.amount() > 0 ? unsoldShare : null)
                     .end();
         }
     }
@@ -384,7 +390,8 @@ public final class LegBalance implements Encodable {
             balance.mayBeUneven = in.flag();
             balance.evenedFee = in.number();
             balance.evenedTax = in.number();
-            TaggedFields fields = TaggedFields.readIfAny(in, EARLY_REFUNDS);
+            TaggedFields fields = TaggedFields.readIfAny(in, UNSOLD_SHARE);
+            balance.unsoldShare = requireNonNullElse(fields.nested(UNSOLD_SHARE, Split::read), Split.whole(0));
             balance.disputeStory =
                     requireNonNullElse(fields.nested(DISPUTE_STORY, list -> list.list(Decoder::number)), List.of());
             balance.earlyRefunds = requireNonNullElse(

@@ -146,6 +146,9 @@ final class LegReview {
             Split share = balance.nextSplit(sold.split(), card + funding.total());
             balance.refunded = balance.refunded.plus(share);
             balance.unsold += share.amount();
+            if (context.level().atLeast(FeatureLevel.V0_8)) {
+                balance.unsoldShare = balance.unsoldShare.plus(share);
+            }
             balance.fundingUnsold = balance.fundingUnsold.plus(funding);
             post(EntryKind.CAPTURE_FAILED, share, funding, balance.operation);
         }
@@ -153,7 +156,9 @@ final class LegReview {
 
     private void resell(long card, Funding funding) {
         if (card + funding.total() > 0) {
-            Split share = balance.refunded.share(card + funding.total());
+            boolean isStored = balance.unsoldShare.amount() == balance.unsold;
+            Split share = (isStored ? balance.unsoldShare : balance.refunded).share(card + funding.total());
+            balance.unsoldShare = isStored ? balance.unsoldShare.minus(share) : Split.whole(0);
             balance.refunded = balance.refunded.minus(share);
             balance.unsold -= share.amount();
             balance.fundingUnsold = balance.fundingUnsold.beyond(funding);

@@ -106,14 +106,14 @@ public final class Orchestrator implements SagaStateMachine, Part {
             }
             case CheckoutCommand.Captured legs -> settle(legs, context);
             case CheckoutCommand.Signal signal ->
-                change(signal.id(), checkout -> signal(checkout, signal.action(), context), context);
+                decide(signal.id(), checkout -> signal(checkout, signal.action(), context), context);
             case CheckoutCommand.CaptureLeg(String id, String seller, LegTerms terms) ->
-                change(
+                decide(
                         id,
                         checkout -> PerLeg.capture(checkout, seller, terms, refundable.emptied(checkout), context),
                         context);
             case CheckoutCommand.CancelLeg(String id, String seller) ->
-                change(id, checkout -> PerLeg.cancel(checkout, seller, context), context);
+                decide(id, checkout -> PerLeg.cancel(checkout, seller, context), context);
             case CheckoutCommand.Challenged asked -> challenges.begin(asked, context);
             case CheckoutCommand.FailOver asked -> GatewayMoves.apply(asked, this, context);
             case CheckoutCommand.Attempt asked ->
@@ -313,6 +313,13 @@ public final class Orchestrator implements SagaStateMachine, Part {
             case SHOW_UNDOING -> HiddenUndoing.showAtOnce(checkout, context);
             case DOUBT_CAPTURES -> HiddenUndoing.doubtCaptures(checkout, context);
         };
+    }
+
+    /** A leader may admit a client's request just before a restore's doubt begins. */
+    private Reply decide(String id, Function<Checkout, Verdict> request, Context context) {
+        return restoration.doubts(id) && context.level().atLeast(FeatureLevel.V0_8)
+                ? Verdict.WOULD_FAIL
+                : change(id, request, context);
     }
 
     private Reply change(String id, Function<Checkout, Verdict> event, Context context) {

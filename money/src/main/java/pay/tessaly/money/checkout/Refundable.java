@@ -45,8 +45,7 @@ public record Refundable(ShardHistory history) {
     /**
      * Whether the leg still has the fee and the tax that are asked for. An amount that isn't left fails in any case.
      *
-     * @param wasLost whether a restore lost the refund. If its capture's failure was booked first, what was left before that is known only
-     *     to within its rounding, so only the whole leg bounds it. A failed sale gives back exactly all of its fee and tax in the end
+     * @param wasLost only for replaying a log of V0_7, which bounded a lost refund of a failed sale by the whole leg
      */
     Verdict admits(String checkout, Order.Leg leg, long amount, Allocation asked, boolean wasLost) {
         LegBalance found = find(checkout, leg.seller());

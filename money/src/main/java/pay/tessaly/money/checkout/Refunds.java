@@ -50,8 +50,7 @@ record Refunds(
             return Verdict.SELLER_NOT_IN_CHECKOUT;
         }
         if (!(lost instanceof Refund.Lost.Shown) && !asked.allocation().isUsual() && checkout.isSold(leg)) {
-            boolean wasLost =
-                    lost instanceof Refund.Lost.WithoutCard && context.level().atLeast(FeatureLevel.V0_7);
+            boolean wasLost = lost instanceof Refund.Lost.WithoutCard && context.level() == FeatureLevel.V0_7;
             Verdict verdict =
                     refundable.admits(checkout.key(), checkout.sold(leg), asked.amount(), asked.allocation(), wasLost);
             if (verdict != Verdict.OK) {

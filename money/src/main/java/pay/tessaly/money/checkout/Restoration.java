@@ -20,6 +20,7 @@ import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Step;
 import pay.tessaly.money.saga.Verdict;
 
 /**
@@ -131,12 +132,18 @@ public final class Restoration implements Encodable {
         return checkout;
     }
 
-    /** A call that is open is looked up by itself, and a checkout in doubt may have none under way. */
-    private Reply doubtAgain(String id, Context context) {
+    /** Whether the lost cluster may have made a capture of this hold that its record didn't show. */
+    public static boolean mayHaveHiddenCapture(Checkout checkout) {
+        return checkout.vouchedFor;
+    }
+
+    /** A checkout in doubt may have no call under way. Such a one is left to {@link #mayHaveHiddenCapture}. */
+    private Reply doubtAgain(String id, String part, Context context) {
         if (count > 0
                 && shard.isOpen(id)
                 && shard.find(id) instanceof Checkout checkout
                 && checkout.awaitsCaptureRequest()
+                && hasNoCapture(checkout, part)
                 && !doubts(checkout)) {
             List<GatewayCall> open = new ArrayList<>();
             checkout.forEachOpenCall(open::add);
@@ -147,6 +154,11 @@ public final class Restoration implements Encodable {
             }
         }
         return Verdict.OK;
+    }
+
+    private static boolean hasNoCapture(Checkout checkout, String part) {
+        Step capture = checkout.steps.find(OperationRef.Kind.CAPTURE, checkout.steps.chargeOf(part));
+        return capture != null && capture.isUnused();
     }
 
     /** Whether the fact that is being booked counts as having come after its checkout's end. */
@@ -174,7 +186,7 @@ public final class Restoration implements Encodable {
             case RestorationCommand.AdoptAttempt found -> PaymentAttempts.adopt(found, shard, context);
             case RestorationCommand.Reallocate(ChargebackAllocation asked, long disputed) ->
                 shard.clawbacks().allocate(asked, true, disputed, context);
-            case RestorationCommand.ReadAgain(String id) -> doubtAgain(id, context);
+            case RestorationCommand.ReadAgain(String id, String part) -> doubtAgain(id, part, context);
             case RestorationCommand.Confirm(String id) -> confirm(id, context);
             case RestorationCommand.BookRefund refund -> book(refund, context);
             case RestorationCommand.RefundToSources refund -> shard.refunding().askWithoutCard(refund.asked(), context);

@@ -107,8 +107,8 @@ public sealed interface RestorationCommand extends Command {
         }
     }
 
-    /** A provider's list or the feed has a capture of this checkout, which the search may have missed when its record was read. */
-    record ReadAgain(String subject) implements RestorationCommand {
+    /** A provider's list or the feed has the capture of this part, which the search may have missed when its record was read. */
+    record ReadAgain(String subject, String part) implements RestorationCommand {
         @Override
         public FeatureLevel since() {
             return FeatureLevel.V0_8;
@@ -217,7 +217,7 @@ public sealed interface RestorationCommand extends Command {
                 found.hold.write(out.number(found.gateway.number()));
                 out.text(found.actionUrl);
             }
-            case ReadAgain(String id) -> out.number(22).text(id);
+            case ReadAgain(String id, String part) -> out.number(22).text(id).text(part);
             case Confirm(String id) -> out.number(10).text(id);
             case BookRefund refund -> refund.writeFields(out.number(2));
             case RefundToSources refund -> refund.asked.write(out.number(3));
@@ -231,7 +231,7 @@ public sealed interface RestorationCommand extends Command {
         return switch (tag) {
             case 0 -> new Begin(in.number());
             case 21 -> new End();
-            case 22 -> new ReadAgain(in.text());
+            case 22 -> new ReadAgain(in.text(), in.text());
             case 1 -> {
                 Origin origin = Origin.readIfKnown(in);
                 yield new Resubmit(in.text(), Order.read(in), origin);

@@ -32,7 +32,8 @@ final class Adjustments {
         return filed.find(Saga.key(seller, id));
     }
 
-    Reply post(Entry entry, long nowMs, Effects effects) {
+    Reply post(FinanceCommand.Adjust asked, long nowMs, Effects effects) {
+        Entry entry = asked.entry();
         PlacedEntry known = find(entry.seller(), entry.transfer());
         if (known != null) {
             return meanSame(known.entry(), entry) ? Reply.of(known) : Verdict.ID_REUSED;
@@ -49,7 +50,8 @@ final class Adjustments {
                 entry.transfer(),
                 entry.currency(),
                 entry.split().amount(),
-                requester));
+                requester,
+                asked.request()));
         return Reply.of(placed);
     }
 

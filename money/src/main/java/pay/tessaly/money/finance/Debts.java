@@ -15,7 +15,7 @@ import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
 
-/** Posts each repayment and write-off once. Neither can take a balance above zero, so neither makes money that can be paid out. */
+/** Posts each repayment and write-off once. No new one can take a balance above zero, so neither makes money that can be paid out. */
 record Debts(ShardHistory history, Journal journal) {
     @Nullable
     DebtSettlement find(EntryKind kind, String seller, String id) {
@@ -23,7 +23,8 @@ record Debts(ShardHistory history, Journal journal) {
         return item == null ? null : DebtSettlement.read(item.value());
     }
 
-    Reply settle(Entry entry, String reason, long nowMs, Effects effects) {
+    /** @param wasLost by a restore. Its debt may have yet to come back, or be covered already by later sales */
+    Reply settle(Entry entry, String reason, boolean wasLost, long nowMs, Effects effects) {
         DebtSettlement known = find(entry.kind(), entry.seller(), entry.transfer());
         if (known != null) {
             Entry first = known.placed().entry();
@@ -33,11 +34,12 @@ record Debts(ShardHistory history, Journal journal) {
             return isSame ? Reply.of(known) : Verdict.ID_REUSED;
         }
         long amount = entry.split().amount();
-        if (journal.sellerTotals(entry.seller(), entry.currency())
-                        .balance(Account.PAYABLE)
-                        .add(BigInteger.valueOf(amount))
-                        .signum()
-                > 0) {
+        if (!wasLost
+                && journal.sellerTotals(entry.seller(), entry.currency())
+                                .balance(Account.PAYABLE)
+                                .add(BigInteger.valueOf(amount))
+                                .signum()
+                        > 0) {
             return Verdict.EXCEEDS_DEBT;
         }
         var settled = new DebtSettlement(PlacedEntry.at(history, journal.post(entry, nowMs)), reason);

@@ -10,6 +10,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Balances;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
@@ -46,6 +47,7 @@ public final class Finance implements Encodable {
     private final Adjustments adjustments;
     private final SellerRisk risk;
     private final Debts debts;
+    private final ReserveRecovery recovery;
 
     public Finance(ShardHistory history, Supplier<FeatureLevel> level, Journal journal, Payer payer) {
 
@@ -54,20 +56,22 @@ public final class Finance implements Encodable {
         balances = journal.balances();
         gatewayFunds = journal.gatewayFunds();
         holds = new Holds(history, notices, level);
-        risk = new SellerRisk(history, level, journal);
+        recovery = new ReserveRecovery(history, journal, holds);
+        risk = new SellerRisk(history, level, journal, recovery);
         debts = new Debts(history, journal);
         sweeps = new Sweeps(history, level, journal, payer, holds, risk);
         runs = new Runs(history, notices);
         schedules = new Schedules(history, runs);
         heldTax = new HeldTax(history, journal, notices);
-        remittances = new Remittances(history, journal, heldTax);
+        remittances = new Remittances(history, level, journal, heldTax);
         adjustments = new Adjustments(history, journal);
     }
 
     public Reply apply(FinanceCommand command, long nowMs, Effects effects) {
         return switch (command) {
-            case FinanceCommand.Adjust adjust -> adjustments.post(adjust.entry(), nowMs, effects);
-            case FinanceCommand.ClaimTax claim -> heldTax.claim(claim.entry(), claim.reading(), effects);
+            case FinanceCommand.Adjust adjust ->
+                byHand(adjust.entry(), nowMs, () -> adjustments.post(adjust, nowMs, effects));
+            case FinanceCommand.ClaimTax claim -> heldTax.claim(claim.adjustment(), claim.reading(), effects);
             case FinanceCommand.Remit remit -> remittances.remit(remit, true, nowMs, effects);
             case FinanceCommand.RemitIfHeld(FinanceCommand.Remit remit) ->
                 remittances.remit(remit, false, nowMs, effects);
@@ -82,6 +86,10 @@ public final class Finance implements Encodable {
             case FinanceCommand.StopSweep(String run) -> sweeps.stop(run);
             case FinanceCommand.Advance step -> sweeps.advance(step, nowMs, effects);
             case FinanceCommand.Restored(long clusterId) -> sweeps.restored(clusterId);
+            case FinanceCommand.FollowRestore(RestoreProgress told) -> {
+                recovery.setProgress(restore().after(told));
+                yield Verdict.OK;
+            }
             case FinanceCommand.CountRecovered(String run) -> sweeps.countRecovered(run, nowMs, effects);
             case FinanceCommand.CountGatewayFunds(int gateways) -> {
                 gatewayFunds.countOld(gateways);
@@ -111,11 +119,13 @@ public final class Finance implements Encodable {
                 totals.forEach(total -> gatewayFunds.loans().receive(currency, total));
                 yield Verdict.OK;
             }
-            case FinanceCommand.AddSchedule add -> schedules.add(add.id(), add.plan(), add.cronAtMs(), nowMs, effects);
+            case FinanceCommand.AddSchedule add ->
+                schedules.add(add.id(), add.plan(), add.chosenAtMs(), nowMs, effects);
             case FinanceCommand.StartCronRun due -> schedules.startByCron(due, nowMs);
             case FinanceCommand.SetSettings asked -> risk.set(asked, nowMs, effects);
             case FinanceCommand.ReleaseReserves(int limit) -> risk.reserves().releaseDue(limit, nowMs);
-            case FinanceCommand.SettleDebt(Entry entry, String reason) -> debts.settle(entry, reason, nowMs, effects);
+            case FinanceCommand.SettleDebt(Entry entry, String reason) ->
+                byHand(entry, nowMs, () -> debts.settle(entry, reason, restore().isBeforeResume(), nowMs, effects));
             case FinanceCommand.StopSchedule(String id) -> schedules.stop(id, effects);
             case FinanceCommand.StartDueRuns() -> schedules.startDue(nowMs);
             case FinanceCommand.Delivered(long number) -> notices.delivered(number);
@@ -124,6 +134,19 @@ public final class Finance implements Encodable {
                 yield Verdict.OK;
             }
         };
+    }
+
+    private Reply byHand(Entry entry, long nowMs, Supplier<Reply> posting) {
+        if (entry.kind() != EntryKind.ADJUSTMENT || entry.changeOf(Account.PAYABLE) < 0) {
+            risk.reserves().noteDebt(entry.seller(), entry.currency(), nowMs);
+        }
+        Reply reply = posting.get();
+        risk.reserves().catchUp(entry.seller(), entry.currency(), nowMs);
+        return reply;
+    }
+
+    public RestoreProgress restore() {
+        return recovery.progress();
     }
 
     public Reply answer(FinanceQuery query) {
@@ -248,6 +271,9 @@ public final class Finance implements Encodable {
         if (level.get().atLeast(FeatureLevel.V0_7)) {
             risk.write(out);
         }
+        if (level.get().atLeast(FeatureLevel.V0_8)) {
+            restore().write(out);
+        }
     }
 
     public void load(Decoder in) {
@@ -261,6 +287,9 @@ public final class Finance implements Encodable {
         }
         if (level.get().atLeast(FeatureLevel.V0_7)) {
             risk.load(in);
+        }
+        if (level.get().atLeast(FeatureLevel.V0_8)) {
+            recovery.setProgress(RestoreProgress.read(in));
         }
     }
 }

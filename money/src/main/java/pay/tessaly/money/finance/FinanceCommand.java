@@ -22,13 +22,28 @@ import pay.tessaly.money.saga.Verdict;
 
 /** Everything that can change {@link Finance}. Each may arrive twice, or late. */
 public sealed interface FinanceCommand extends Encodable {
-    record Adjust(Entry entry) implements FinanceCommand {}
+    /** @param request for its audit record, if the command may arrive without its signature. Since V0_8 */
+    record Adjust(Entry entry, String request) implements FinanceCommand {
+        public Adjust(Entry entry) {
+            this(entry, "");
+        }
 
-    /** An adjustment that debits tax, on its way through the home shard. */
-    record ClaimTax(Entry entry, HeldTax.Reading reading) implements FinanceCommand {
         @Override
         public FeatureLevel since() {
-            return FeatureLevel.V0_5;
+            return request.isEmpty() ? FeatureLevel.V0_2 : FeatureLevel.V0_8;
+        }
+
+        private static Adjust readTerms(boolean hasRequest, Decoder in) {
+            String request = hasRequest ? in.text() : "";
+            return new Adjust(Entry.read(in), request);
+        }
+    }
+
+    /** An adjustment that debits tax, on its way through the home shard. */
+    record ClaimTax(Adjust adjustment, HeldTax.Reading reading) implements FinanceCommand {
+        @Override
+        public FeatureLevel since() {
+            return adjustment.request.isEmpty() ? FeatureLevel.V0_5 : FeatureLevel.V0_8;
         }
     }
 
@@ -193,6 +208,13 @@ public sealed interface FinanceCommand extends Encodable {
         }
     }
 
+    record FollowRestore(RestoreProgress progress) implements FinanceCommand {
+        @Override
+        public FeatureLevel since() {
+            return FeatureLevel.V0_8;
+        }
+    }
+
     /** One step of {@link Sweeps#countRecovered}. Every payout of the lost cluster's must be booked by now. */
     record CountRecovered(String run) implements FinanceCommand {
         @Override
@@ -201,16 +223,21 @@ public sealed interface FinanceCommand extends Encodable {
         }
     }
 
-    /** @param cronAtMs the first time of a plan that has a cron expression */
-    record AddSchedule(String id, Schedule.Plan plan, long cronAtMs) implements FinanceCommand {
+    /** @param chosenAtMs the first time of a plan that states none. Below V0_8 only one with a cron expression has it */
+    record AddSchedule(String id, Schedule.Plan plan, long chosenAtMs) implements FinanceCommand {
+        @Override
+        public FeatureLevel since() {
+            return plan.isCron() || chosenAtMs == 0 ? FeatureLevel.V0_2 : FeatureLevel.V0_8;
+        }
+
         public AddSchedule(String id, Schedule.Plan plan) {
             this(id, plan, 0);
         }
 
-        private static AddSchedule readTerms(Decoder in) {
+        private static AddSchedule readTerms(boolean hasTime, Decoder in) {
             String id = in.text();
             Schedule.Plan plan = Schedule.Plan.read(in);
-            return new AddSchedule(id, plan, plan.isCron() ? in.number() : 0);
+            return new AddSchedule(id, plan, hasTime || plan.isCron() ? in.number() : 0);
         }
     }
 
@@ -257,9 +284,9 @@ public sealed interface FinanceCommand extends Encodable {
     record Notify(List<FinanceCommand> notices) implements FinanceCommand {
         @Override
         public FeatureLevel since() {
-            return notices.stream().anyMatch(notice -> notice.since().atLeast(FeatureLevel.V0_5))
-                    ? FeatureLevel.V0_5
-                    : FeatureLevel.V0_4;
+            return notices.stream()
+                    .map(FinanceCommand::since)
+                    .reduce(FeatureLevel.V0_4, (one, other) -> one.atLeast(other) ? one : other);
         }
     }
 
@@ -271,9 +298,10 @@ public sealed interface FinanceCommand extends Encodable {
     @Override
     default void write(Encoder out) {
         switch (this) {
-            case Adjust(Entry entry) -> entry.write(out.number(0));
-            case ClaimTax(Entry entry, HeldTax.Reading reading) -> {
-                entry.write(out.number(17));
+            case Adjust(Entry entry, String request) ->
+                entry.write(request.isEmpty() ? out.number(0) : out.number(44).text(request));
+            case ClaimTax(Adjust(Entry entry, String request), HeldTax.Reading reading) -> {
+                entry.write(request.isEmpty() ? out.number(17) : out.number(45).text(request));
                 reading.write(out);
             }
             case Remit remit -> remit.writeTerms(out.number(1));
@@ -295,10 +323,11 @@ public sealed interface FinanceCommand extends Encodable {
             case CountGatewayFunds(int gateways) -> out.number(18).number(gateways);
             case AddOldSums(OldSums sums) -> sums.write(out.number(26));
             case MoveMisplaced(List<Misplaced> all) -> out.number(25).list(all, Misplaced::write);
-            case AddSchedule(String id, Schedule.Plan plan, long cronAtMs) -> {
-                plan.write(out.number(11).text(id));
-                if (plan.isCron()) {
-                    out.number(cronAtMs);
+            case AddSchedule(String id, Schedule.Plan plan, long chosenAtMs) -> {
+                plan.write(
+                        out.number(plan.isCron() || chosenAtMs == 0 ? 11 : 46).text(id));
+                if (plan.isCron() || chosenAtMs != 0) {
+                    out.number(chosenAtMs);
                 }
             }
             case StartCronRun(String schedule, long timeMs, long nextAtMs) ->
@@ -313,6 +342,7 @@ public sealed interface FinanceCommand extends Encodable {
                 out.text(reason);
             }
             case Restored(long clusterId) -> out.number(30).number(clusterId);
+            case FollowRestore(RestoreProgress progress) -> progress.write(out.number(47));
             case CountRecovered(String run) -> out.number(31).text(run);
             case Lend(long clusterId, String currency, Loans.Total asked) ->
                 asked.write(out.number(60).number(clusterId).text(currency));
@@ -332,7 +362,7 @@ public sealed interface FinanceCommand extends Encodable {
     private static FinanceCommand readSingle(Decoder in) {
         int tag = in.count();
         return switch (tag) {
-            case 0 -> new Adjust(Entry.read(in));
+            case 0, 44 -> Adjust.readTerms(tag == 44, in);
             case 1 -> Remit.readTerms(in);
             case 2 -> new PlaceHold(in.text(), in.text(), in.text(), in.text());
             case 3 -> ReleaseHold.readTerms(in);
@@ -343,17 +373,18 @@ public sealed interface FinanceCommand extends Encodable {
             case 8 -> new StartSweep(in.text(), Terms.read(in));
             case 9 -> new StopSweep(in.text());
             case 10 -> Advance.readTerms(in);
-            case 11 -> AddSchedule.readTerms(in);
+            case 11, 46 -> AddSchedule.readTerms(tag == 46, in);
             case 12 -> new StopSchedule(in.text());
             case 13 -> new StartDueRuns();
             case 14 -> new Delivered(in.number());
             case 16 -> new RemitIfHeld(Remit.readTerms(in));
-            case 17 -> new ClaimTax(Entry.read(in), HeldTax.Reading.read(in));
+            case 17, 45 -> new ClaimTax(Adjust.readTerms(tag == 45, in), HeldTax.Reading.read(in));
             case 18 -> new CountGatewayFunds(in.count());
             case 26 -> new AddOldSums(OldSums.read(in));
             case 19 -> new ReleaseHoldOnce(ReleaseHold.readTerms(in), in.number());
             case 25 -> new MoveMisplaced(in.list(Misplaced::read));
             case 30 -> new Restored(in.number());
+            case 47 -> new FollowRestore(RestoreProgress.read(in));
             case 31 -> new CountRecovered(in.text());
             case 60 -> new Lend(in.number(), in.text(), Loans.Total.read(in));
             case 61 -> new TakeLoans(in.number(), in.text(), in.list(Loans.Total::read));

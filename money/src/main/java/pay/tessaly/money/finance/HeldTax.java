@@ -87,7 +87,7 @@ public final class HeldTax {
     long delivered(String currency) {
         long delivered = claimed(currency);
         for (FinanceCommand waiting : notices.after(notices.delivered())) {
-            if (waiting instanceof FinanceCommand.Adjust(Entry entry)
+            if (waiting instanceof FinanceCommand.Adjust(Entry entry, String _)
                     && entry.currency().equals(currency)) {
                 delivered -= entry.split().amount();
             }
@@ -109,9 +109,11 @@ public final class HeldTax {
     }
 
     /** A repeat of one that was delivered may claim again, until its seller's shard has found that there is nothing more to post. */
-    Verdict claim(Entry entry, Reading reading, Effects effects) {
-        var notice = new FinanceCommand.Adjust(entry);
-        if (notices.after(notices.delivered()).contains(notice)) {
+    Verdict claim(FinanceCommand.Adjust notice, Reading reading, Effects effects) {
+        Entry entry = notice.entry();
+        if (notices.after(notices.delivered()).stream()
+                .anyMatch(each -> each instanceof FinanceCommand.Adjust waiting
+                        && waiting.entry().equals(entry))) {
             return Verdict.OK;
         }
         String currency = entry.currency();

@@ -1,6 +1,8 @@
 package pay.tessaly.money.finance;
 
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
@@ -15,13 +17,15 @@ import pay.tessaly.money.saga.Verdict;
 /** Posts each remittance of {@link HeldTax} once, or saves that it failed. */
 final class Remittances {
     private final Filed<Remittance> filed;
+    private final Supplier<FeatureLevel> level;
     private final Journal journal;
     private final HeldTax held;
     final Trail ids;
 
-    Remittances(ShardHistory history, Journal journal, HeldTax held) {
+    Remittances(ShardHistory history, Supplier<FeatureLevel> level, Journal journal, HeldTax held) {
         filed = new Filed<>(history, "tax", Remittance::read);
         ids = Trail.named(history, "tax");
+        this.level = level;
         this.journal = journal;
         this.held = held;
     }
@@ -53,8 +57,13 @@ final class Remittances {
         var remittance = new Remittance(asked.id(), asked.currency(), asked.amount(), asked.keyName(), nowMs, position);
         filed.add(asked.id(), remittance);
         ids.add(out -> out.text(asked.id()));
-        effects.accepted(Act.of(verdict == Verdict.OK ? "remittance.posted" : "remittance.refused", asked.id())
-                .worth(asked.currency(), asked.amount()));
+        Act act = Act.of(verdict == Verdict.OK ? "remittance.posted" : "remittance.refused", asked.id())
+                .worth(asked.currency(), asked.amount());
+        if (verdict == Verdict.OK || !level.get().atLeast(FeatureLevel.V0_8)) {
+            effects.accepted(act);
+        } else {
+            effects.failed(act);
+        }
         return Reply.of(remittance);
     }
 }

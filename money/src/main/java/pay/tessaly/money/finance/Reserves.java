@@ -85,6 +85,7 @@ public final class Reserves implements Encodable {
     private final Supplier<FeatureLevel> level;
     private final Journal journal;
     private final LegStories stories;
+    private final ReserveRecovery recovery;
     private final Map<String, Plan> plans = new LinkedHashMap<>();
     private final NavigableSet<Plan> byTime =
             new TreeSet<>(Comparator.comparingLong(Plan::dueMs).thenComparing(Plan::seller));
@@ -98,8 +99,9 @@ public final class Reserves implements Encodable {
     /** Only within one command. */
     private int notesRead;
 
-    Reserves(ShardHistory history, Supplier<FeatureLevel> level, Journal journal) {
+    Reserves(ShardHistory history, Supplier<FeatureLevel> level, Journal journal, ReserveRecovery recovery) {
         this.level = level;
+        this.recovery = recovery;
         stories = new LegStories(history);
         this.history = history;
         this.journal = journal;
@@ -110,6 +112,9 @@ public final class Reserves implements Encodable {
         boolean isKnown = plans.containsKey(seller);
         if (!isKnown && terms.reserveMs() > 0 && plans.size() >= MAX_SELLERS) {
             return false;
+        }
+        if (terms.reserveBps() != (isKnown ? bpsOf(seller) : 0)) {
+            recovery.noteNewRate(seller, nowMs);
         }
         if (isKnown || terms.reserveMs() > 0) {
             put(new Plan(seller, terms.reserveBps(), terms.reserveMs(), isKnown ? nowMs : NEVER));
@@ -142,9 +147,18 @@ public final class Reserves implements Encodable {
         LegStory story =
                 hasNewRules() && !isSale && entry.changeOf(Account.PAYABLE) != 0 ? storyBefore(entry, pending) : null;
         BigInteger before = balance(seller, currency, Account.PAYABLE);
+        recovery.open(seller, currency);
         posting.run();
         long change =
                 balance(seller, currency, Account.PAYABLE).subtract(before).longValueExact();
+        if (change != 0) {
+            recovery.note(seller, currency, nowMs, reserve -> reserve.note(entry.checkout(), change));
+        }
+        if (isSale && change > 0) {
+            recovery.noteProceeds(seller, nowMs);
+        } else if (!isSale && entry.changeOf(Account.PAYABLE) < 0) {
+            recovery.noteLeg(legOf(entry), ReserveRecovery.LegEvent.DEBIT, nowMs);
+        }
         if (hasNewRules() && entry.deferral() != null && change != 0 && pending.pendingAfter(entry) != null) {
             // What the sale made payable only covers the debits that came ahead of it.
             story = storyBefore(entry, pending);
@@ -155,6 +169,39 @@ public final class Reserves implements Encodable {
             holdShare(seller, currency, entry.checkout(), change, nowMs);
         } else if (change != 0) {
             followBySum(entry, change, nowMs);
+        }
+    }
+
+    /** Must come before a change by hand that lowers the payable balance or ends a debt. */
+    void noteDebt(String seller, String currency, long nowMs) {
+        if (plans.containsKey(seller)) {
+            recovery.note(seller, currency, nowMs, RecoveredReserve::noteDebt);
+        }
+    }
+
+    /** @param posting reserves a payout that a lost cluster made, whatever the balance */
+    public void postLostPayout(String seller, String currency, long amount, long nowMs, Runnable posting) {
+        if (!plans.containsKey(seller)) {
+            posting.run();
+            return;
+        }
+        recovery.open(seller, currency);
+        posting.run();
+        long owed = atMost(amount, balance(seller, currency, Account.PAYABLE).negate());
+        long lack = atMost(owed, balance(seller, currency, Account.RESERVE));
+        long back = recovery.change(seller, currency, nowMs, reserve -> reserve.noteLostPayout(amount, lack));
+        move(EntryKind.RESERVE_RELEASED, seller, currency, "", back, nowMs);
+    }
+
+    /** Takes the shares that have waited because of lost payouts. It must follow whatever raises the payable balance. */
+    public void catchUp(String seller, String currency, long nowMs) {
+        if (plans.containsKey(seller)) {
+            long amount = recovery.change(seller, currency, nowMs, reserve -> {
+                long covered = atMost(reserve.waiting(), balance(seller, currency, Account.PAYABLE));
+                reserve.noteCaughtUp(covered);
+                return covered;
+            });
+            credit(EntryKind.RESERVE_HELD, seller, currency, "", amount, nowMs);
         }
     }
 
@@ -215,12 +262,17 @@ public final class Reserves implements Encodable {
     /** A leg's pending funds are being released. {@link #holdReleased} must follow once their entries are posted. */
     public void noteRelease(Funds funds) {
         if (!plans.isEmpty() && plans.containsKey(funds.seller())) {
+            recovery.open(funds.seller(), funds.currency());
             released.add(funds);
         }
     }
 
     public void holdReleased(long nowMs) {
         for (Funds funds : released) {
+            recovery.note(
+                    funds.seller(), funds.currency(), nowMs, reserve -> reserve.note(funds.checkout(), funds.amount()));
+            recovery.noteProceeds(funds.seller(), nowMs);
+            recovery.noteLeg(funds.leg(), ReserveRecovery.LegEvent.RELEASE, nowMs);
             holdShare(funds.seller(), funds.currency(), funds.checkout(), funds.amount(), nowMs);
             LegStory story = hasNewRules() ? stories.find(funds.leg()) : null;
             if (story != null) {
@@ -241,10 +293,17 @@ public final class Reserves implements Encodable {
     /** A debt is repaid first, so a reserve never makes one. */
     private void hold(EntryKind kind, String seller, String currency, String checkout, long wanted, long nowMs) {
         long amount = atMost(wanted, balance(seller, currency, Account.PAYABLE));
-        move(kind, seller, currency, checkout, amount, nowMs);
-        if (amount < wanted && hasNewRules()) {
-            new ForgoneShares(history, seller, currency).add(wanted - amount);
+        long lacking = Math.max(0, wanted - amount);
+        long waiting = recovery.change(seller, currency, nowMs, reserve -> reserve.noteShare(amount, lacking));
+        credit(kind, seller, currency, checkout, amount, nowMs);
+        if (hasNewRules()) {
+            new ForgoneShares(history, seller, currency).add(lacking - waiting);
         }
+        catchUp(seller, currency, nowMs);
+    }
+
+    private void credit(EntryKind kind, String seller, String currency, String checkout, long amount, long nowMs) {
+        move(kind, seller, currency, checkout, amount, nowMs);
         Plan plan = requireNonNull(plans.get(seller));
         if (amount > 0) {
             lastHeldMs.put(seller, journal.closedBeforeMs());
@@ -257,9 +316,9 @@ public final class Reserves implements Encodable {
         }
     }
 
-    /** The earliest time at which a reserve is to be looked at. */
+    /** The earliest time at which a reserve is to be looked at. A restore's lost debits draw first, which leaves it the most. */
     public long nextDueMs() {
-        return byTime.isEmpty() ? NEVER : byTime.first().dueMs;
+        return byTime.isEmpty() || recovery.progress().isBeforeResume() ? NEVER : byTime.first().dueMs;
     }
 
     public FinanceCommand nextStep() {

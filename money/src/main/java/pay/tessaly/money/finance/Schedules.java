@@ -37,8 +37,8 @@ public final class Schedules implements Encodable {
         return schedule != null ? schedule : stopped.find(id);
     }
 
-    /** @param cronAtMs the first time of a plan that has a cron expression */
-    Reply add(String id, Schedule.Plan plan, long cronAtMs, long nowMs, Effects effects) {
+    /** @param chosenAtMs see {@link FinanceCommand.AddSchedule} */
+    Reply add(String id, Schedule.Plan plan, long chosenAtMs, long nowMs, Effects effects) {
         Schedule known = find(id);
         if (known != null) {
             return known.plan().equals(plan) ? Reply.of(known) : Verdict.ID_REUSED;
@@ -46,8 +46,8 @@ public final class Schedules implements Encodable {
         if (active.size() >= MAX_ACTIVE) {
             return Verdict.TOO_MANY_OPEN;
         }
-        Schedule schedule = plan.isCron()
-                ? new Schedule(id, plan, cronAtMs, false)
+        Schedule schedule = chosenAtMs != 0
+                ? new Schedule(id, plan, chosenAtMs, false)
                 : new Schedule(id, plan, plan.firstAtMs() == 0 ? nowMs : plan.firstAtMs(), false).after(nowMs);
         active.put(id, schedule);
         effects.accepted(Act.of("schedule.added", id).worth(plan.terms().currency(), 0));

@@ -25,10 +25,10 @@ public final class SellerRisk implements Encodable {
     /** It only saves look-ups. */
     private boolean hasAny;
 
-    SellerRisk(ShardHistory history, Supplier<FeatureLevel> level, Journal journal) {
+    SellerRisk(ShardHistory history, Supplier<FeatureLevel> level, Journal journal, ReserveRecovery recovery) {
         this.history = history;
         this.journal = journal;
-        reserves = new Reserves(history, level, journal);
+        reserves = new Reserves(history, level, journal, recovery);
     }
 
     public Reserves reserves() {

@@ -33,7 +33,6 @@ import pay.tessaly.money.pending.PendingFunds;
 import pay.tessaly.money.saga.Declines;
 import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.GatewayNumber;
-import pay.tessaly.money.saga.OperationName;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Outcome;
@@ -106,7 +105,7 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
             case LedgerCommand.OfFinance asked -> finance.apply(asked.command(), nowMs, effects);
             case LedgerCommand.PayOut payOut -> payOut(payOut, true, nowMs, effects);
             case LedgerCommand.BookPayOut(LedgerCommand.PayOut asked, String paidAs) ->
-                book(asked, paidAs, nowMs, effects);
+                lostPayouts().book(asked, paidAs, nowMs, effects);
             case LedgerCommand.TryPayOut(LedgerCommand.PayOut asked) -> payOut(asked, false, nowMs, effects);
             case LedgerCommand.KeySpoiled(OperationRef ref, long leftMs) -> spoiledKeys.add(ref, leftMs, nowMs);
             case LedgerCommand.Settle(Outcome outcome) -> settle(outcome, nowMs, effects);
@@ -181,11 +180,11 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
         pending.post(journal.gatewayFunds().named(entry.placedAt(0)), entry.placedAtMs(), nowMs);
     }
 
-    private Reserves reserves() {
+    Reserves reserves() {
         return finance.risk().reserves();
     }
 
-    private Reply payOut(LedgerCommand.PayOut asked, boolean mayFail, long nowMs, Effects effects) {
+    Reply payOut(LedgerCommand.PayOut asked, boolean mayFail, long nowMs, Effects effects) {
         Payout known = payouts.find(Saga.key(asked.seller(), asked.id()));
         if (known != null) {
             GatewayNumber wanted = asked.origin().gateway();
@@ -216,81 +215,17 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
         return payout.isFinal() && !mayFail ? Verdict.WOULD_FAIL : save(asked, payout, effects);
     }
 
-    private Reply book(LedgerCommand.PayOut taken, String paidAs, long nowMs, Effects effects) {
-        String key = Saga.key(taken.seller(), taken.id());
-        Payout open = payouts.findOpen(key);
-        if (open != null && open.currency().equals(taken.currency())) {
-            amend(open, taken, paidAs, nowMs, effects);
-        }
-        if (payouts.find(key) != null || forgotten().breakOf(key) != null) {
-            return payOut(taken, false, nowMs, effects);
-        }
-        if (!paidAs.isEmpty()) {
-            bookPaid(taken, paidAs, nowMs, effects);
-            return payouts.show(key);
-        }
-        return save(taken, reopen(taken, nowMs, effects), effects);
-    }
-
-    private Payout recover(LedgerCommand.PayOut taken, long nowMs) {
-        Payout payout = create(taken, nowMs);
-        if (level.atLeast(FeatureLevel.V0_6)) {
-            payout.markRecovered();
-        }
-        payout.reserve(journal);
-        return payout;
-    }
-
-    private Payout reopen(LedgerCommand.PayOut taken, long nowMs, Effects effects) {
-        Payout payout = recover(taken, nowMs);
-        payout.forEachOpenCall(effects::opened);
-        return payout;
-    }
-
-    /**
-     * A run that is made again has its id used for whatever the balance is by then, and gives way to the payout that the
-     * gateway has. One that was begun at another gateway moves to that one. One that is declined by now may have been paid first, which is then booked with its failure.
-     */
-    private void amend(Payout open, LedgerCommand.PayOut taken, String paidAs, long nowMs, Effects effects) {
-        var ref = new OperationRef(
-                OperationRef.Kind.PAYOUT,
-                taken.seller(),
-                taken.id(),
-                open.step().attempt());
-        GatewayNumber gateway = taken.origin().gateway();
-        if (open.amount() == taken.amount() && gateway.isRecorded() && !gateway.equals(open.gateway())) {
-            open.moveTo(gateway, journal);
-            effects.settled(ref);
-            open.forEachOpenCall(effects::opened);
-            payouts.changed(open, effects);
-        }
-        if (open.amount() != taken.amount()) {
-            if (finance.sweeps().giveWay(open)) {
-                open.settle(new Outcome(ref, Outcome.Result.DECLINED, ""), journal, nowMs, effects);
-                effects.settled(ref);
-                payouts.changed(reopen(taken, nowMs, effects), effects);
-            }
-        } else if (declines.contains(OperationName.of(ref, paidAs), taken.currency(), taken.amount())) {
-            settle(open, new Outcome(ref, Outcome.Result.SUCCEEDED, paidAs), nowMs, effects);
-            declines.failed(ref, paidAs, taken.currency(), taken.amount(), nowMs);
-        }
-    }
-
     /** Whether a {@link LedgerCommand.TryPayOut} would book this payout from its row, and send nothing. */
     public boolean hasForgotten(String payoutKey) {
         return level.atLeast(FeatureLevel.V0_3) && forgotten().breakOf(payoutKey) != null;
     }
 
-    private Forgotten forgotten() {
+    Forgotten forgotten() {
         return reconciler.get().forgottenPayouts();
     }
 
-    /** Books a payout that the gateway has made, whatever the balance. The id must be unused. */
-    public void bookPaid(LedgerCommand.PayOut made, String operation, long nowMs, Effects effects) {
-        Payout payout = recover(made, nowMs);
-        payout.settle(new Outcome(made.firstAttempt(), Outcome.Result.SUCCEEDED, operation), journal, nowMs, effects);
-        markIfFinished(payout, nowMs);
-        save(made, payout, effects);
+    public LostPayouts lostPayouts() {
+        return new LostPayouts(this, payouts);
     }
 
     @Override
@@ -352,7 +287,7 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
                         .gateway();
     }
 
-    private Payout create(LedgerCommand.PayOut asked, long nowMs) {
+    Payout create(LedgerCommand.PayOut asked, long nowMs) {
         var payout = new Payout(
                 asked.seller(),
                 asked.id(),
@@ -364,7 +299,7 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
         return payout;
     }
 
-    private Payout save(LedgerCommand.PayOut asked, Payout payout, Effects effects) {
+    Payout save(LedgerCommand.PayOut asked, Payout payout, Effects effects) {
         payouts.add(payout, effects);
         payoutsOf(asked.seller()).add(out -> out.text(asked.id()));
         return payout;
@@ -379,12 +314,13 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
         return Verdict.OK;
     }
 
-    private void settle(Payout payout, Outcome outcome, long nowMs, Effects effects) {
+    void settle(Payout payout, Outcome outcome, long nowMs, Effects effects) {
         if (payout.settle(outcome, journal, nowMs, effects)) {
             markIfFinished(payout, nowMs);
             effects.settled(outcome.ref());
             payouts.changed(payout, effects);
             finance.sweeps().settled(payout, nowMs, effects);
+            reserves().catchUp(outcome.ref().owner(), payout.currency(), nowMs);
         }
     }
 
@@ -398,7 +334,7 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
         return declines;
     }
 
-    private void markIfFinished(Payout payout, long nowMs) {
+    void markIfFinished(Payout payout, long nowMs) {
         if (payout.isFinal() && level.atLeast(FeatureLevel.V0_3)) {
             payout.markFinished(nowMs);
             index(payout.step().operation(), payout.key());
@@ -418,10 +354,12 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
     }
 
     public Destinations destinations() {
+        // The backup's open payouts had ended by the time of a change that a restore has lost.
         return new Destinations(
                 history,
-                seller -> payouts.open().stream()
-                        .anyMatch(each -> Saga.ownerOf(each.key()).equals(seller)));
+                seller -> !finance.restore().isBeforeResume()
+                        && payouts.open().stream()
+                                .anyMatch(each -> Saga.ownerOf(each.key()).equals(seller)));
     }
 
     public OldPayouts oldPayouts() {

@@ -67,8 +67,9 @@ public final class ShardState implements Encodable {
         if (effects.takeWasCarriedOut() && permit != null) {
             permits().spend(permit, true);
         }
-        for (Act act = effects.nextAct(signer); act != null; act = effects.nextAct(signer)) {
-            audit(level.atLeast(FeatureLevel.V0_7) ? act.askedAs(signature.request()) : act, nowMs);
+        String request = level.atLeast(FeatureLevel.V0_7) ? signature.request() : "";
+        for (Act act = effects.nextAct(signer, request); act != null; act = effects.nextAct(signer, request)) {
+            audit(act, nowMs);
         }
         return reply;
     }

@@ -48,7 +48,7 @@ final class ForgottenPayouts implements Ledger.Forgotten {
             return Verdict.ID_REUSED;
         }
         Ledger ledger = ((PayoutBooks) reconciliation.books()).shard();
-        ledger.bookPaid(asked.at(found.difference().gateway()), row.id(), nowMs, effects);
+        ledger.lostPayouts().bookPaid(asked.at(found.difference().gateway()), row.id(), nowMs, effects);
         for (Movement returned : returnsByPayout.getOrDefault(key, List.of())) {
             reconciliation.apply(new ReconcileCommand.TakeBack(returned, asked.firstAttempt()), nowMs);
         }

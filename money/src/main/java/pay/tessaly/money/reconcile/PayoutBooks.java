@@ -129,6 +129,7 @@ public record PayoutBooks(Ledger shard, Effects effects) implements Books {
                                 fact.id())
                         .at(gatewayOf(parent)),
                 nowMs);
+        shard.finance().risk().reserves().catchUp(parent.owner(), fact.currency(), nowMs);
         return fact.amount() - amount;
     }
 }

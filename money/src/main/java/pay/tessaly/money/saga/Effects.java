@@ -11,7 +11,7 @@ public final class Effects {
 
     private static final Effect QUEUED = new Effect.EntriesQueued();
 
-    private record Accepted(Act act, String usualKey) {}
+    private record Accepted(Act act, String usualKey, boolean isToRepeat) {}
 
     private final ArrayDeque<Effect> collected = new ArrayDeque<>();
     private final ArrayDeque<Accepted> acts = new ArrayDeque<>();
@@ -65,8 +65,17 @@ public final class Effects {
 
     /** For a step that a shop's own system takes by the million. If the order's key signs it alone, the order's record names who did it. */
     public void acceptedUnlessBy(String usualKey, Act act) {
+        add(new Accepted(act, usualKey, true));
+    }
+
+    /** The request has failed for good, so its record mustn't tell an operator to repeat it after a restore. Since V0_8. */
+    public void failed(Act act) {
+        add(new Accepted(act, "", false));
+    }
+
+    private void add(Accepted accepted) {
         if (this != NONE) {
-            acts.add(new Accepted(act, usualKey));
+            acts.add(accepted);
             wasCarriedOut = true;
         }
     }
@@ -83,14 +92,18 @@ public final class Effects {
         return was;
     }
 
-    /** @param signer of the command. It did each act that names nobody itself */
-    public @Nullable Act nextAct(Requester signer) {
+    /**
+     * @param signer of the command. It did each act that names nobody itself
+     * @param request the command's, for each act that has none of its own
+     */
+    public @Nullable Act nextAct(Requester signer, String request) {
         for (Accepted next = acts.poll(); next != null; next = acts.poll()) {
-            if (!next.act.requester().key().isEmpty()) {
-                return next.act;
+            Act act = next.isToRepeat && next.act.request().isEmpty() ? next.act.askedAs(request) : next.act;
+            if (!act.requester().key().isEmpty()) {
+                return act;
             }
             if (!signer.key().equals(next.usualKey) || !signer.actor().isEmpty()) {
-                return next.act.by(signer);
+                return act.by(signer);
             }
         }
         return null;

@@ -69,6 +69,7 @@ public final class Stored {
     public static final int SHARES_VERSION = 121;
     public static final int LEG_STORY = 125;
     public static final int FORGONE_SHARES = 126;
+    public static final int RECOVERED_RESERVE = 124;
 
     private Stored() {}
 

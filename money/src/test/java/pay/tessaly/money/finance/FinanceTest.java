@@ -235,7 +235,7 @@ class FinanceTest {
     private Reply claim(String id, long amount, HeldTax.Reading reading) {
         var note = new Adjustment(Account.TAX, Account.FEES, "why", "key");
         var entry = new Entry(EntryKind.ADJUSTMENT, "s", "USD", Split.whole(amount), "", id, "", note);
-        return desk.apply(new FinanceCommand.ClaimTax(entry, reading));
+        return desk.apply(new FinanceCommand.ClaimTax(new FinanceCommand.Adjust(entry), reading));
     }
 
     private long deliveredClaims() {

@@ -139,6 +139,16 @@ class FundedLegTest {
         assertThat(shop.balances()).isEmpty();
     }
 
+    /** The lost cluster refused the second, since the first had taken all the tax. */
+    @Test
+    void aLostRefundOfAFailedSaleIsRefusedAgain() {
+        ReconciledShop shop = sold(new Order.Leg("a", new Split(4, 0, 1), Funding.of("gift", 3)));
+        shop.failLate(Kind.CAPTURE, "a", 1);
+
+        assertThat(resend(shop, "r0", new Allocation(0, 1, 0))).isInstanceOf(Refund.class);
+        assertThat(resend(shop, "r1", new Allocation(0, 1, 0))).isEqualTo(Verdict.EXCEEDS_TAX);
+    }
+
     private static Reply resend(ReconciledShop shop, String id, Allocation allocation) {
         return shop.apply(new RestorationCommand.RefundToSources(
                 new CheckoutCommand.AskRefund("c", id, "a", 1, allocation, RefundNote.NONE)));

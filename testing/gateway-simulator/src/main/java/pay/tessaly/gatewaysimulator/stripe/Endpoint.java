@@ -20,6 +20,7 @@ enum Endpoint {
             CallKind.AUTHORIZATION,
             "error_on_requires_action off_session payment_method return_url"),
     CAPTURE("POST payment_intents/*/capture", CallKind.CAPTURE, "amount_to_capture metadata"),
+    UPDATE("POST payment_intents/*", CallKind.VOID, "metadata"),
     CANCEL("POST payment_intents/*/cancel", CallKind.VOID, "cancellation_reason"),
     CREATE_REFUND("POST refunds", CallKind.REFUND, "amount charge metadata payment_intent reason"),
     CREATE_TRANSFER(

@@ -140,15 +140,20 @@ record Intents(Account account) {
         }
         intent.capture = capture;
         intent.received = amount;
-        Map<String, String> all = new HashMap<>(intent.metadata);
-        all.putAll(metadata);
-        intent.metadata = Map.copyOf(all);
+        label(intent, metadata);
         if (List.of("pm_card_createDispute", "pm_card_createDisputeProductNotReceived")
                 .contains(intent.paymentMethod)) {
             labels.keySet().retainAll(List.of("reference", "seller"));
             Backend.Asked dispute = Account.asked(OperationType.CHARGEBACK, amount, intent.currency, capture, labels);
             account.note(backend().make(account.newId("txn_"), dispute, false, 0));
         }
+        return intent;
+    }
+
+    static Intent label(Intent intent, Map<String, String> metadata) {
+        Map<String, String> all = new HashMap<>(intent.metadata);
+        all.putAll(metadata);
+        intent.metadata = Map.copyOf(all);
         return intent;
     }
 

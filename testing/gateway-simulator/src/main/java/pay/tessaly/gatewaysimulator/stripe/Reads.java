@@ -2,6 +2,7 @@ package pay.tessaly.gatewaysimulator.stripe;
 
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -19,7 +20,8 @@ import tools.jackson.databind.node.ObjectNode;
 record Reads(Account account, String url, Form form) {
     private static final long LATEST_S = Long.MAX_VALUE / 2_000_000;
     private static final long INDEX_LAG_US = 3_600_000_000L;
-    private static final Pattern QUERY = Pattern.compile("status:'(\\w+)' AND created<(\\d{1,12})");
+    private static final Pattern CLAUSE = Pattern.compile(
+            "(?<not>-?)status:'(?<status>\\w+)'|created<(?<before>\\d{1,12})|metadata\\['(?<key>\\w+)']:'(?<value>\\w+)'");
 
     /** Stripe has such a limit, and doesn't say what it is. */
     private static final int GROUP_MAX = 100;
@@ -30,19 +32,15 @@ record Reads(Account account, String url, Form form) {
         return page(all, intent -> intent.id, intent -> views().intent(account.expired(intent)));
     }
 
-    /** Its index is an hour behind, which is the most that Stripe admits to. Of Stripe's query language it knows one form. */
+    /** Its index is an hour behind, which is the most that Stripe admits to. Of Stripe's query language it knows a few clauses, joined by AND. */
     ObjectNode foundIntents() {
-        Matcher query = QUERY.matcher(form.required("query"));
-        if (!query.matches()) {
-            throw ApiError.invalid("", "The query can't be parsed.").with("param", "query");
-        }
-        long beforeUs = Math.min(
-                Long.parseLong(query.group(2)) * 1_000_000, account.backend().nowUs() - INDEX_LAG_US);
-        String after = form.text("page");
+        long indexedBeforeUs = account.backend().nowUs() - INDEX_LAG_US;
+        Predicate<Intent> matches = Stream.of(form.required("query").split(" AND "))
+                .map(this::clause)
+                .reduce(intent -> intent.createdUs < indexedBeforeUs, Predicate::and);
         Stream<Intent> older = List.copyOf(account.stored().intents.values()).reversed().stream();
-        Stream<Intent> found = after(after, older, intent -> intent.id)
-                .filter(intent -> intent.createdUs < beforeUs
-                        && account.status(account.expired(intent)).label().equals(query.group(1)));
+        Stream<Intent> found =
+                after(form.text("page"), older, intent -> intent.id).filter(matches);
         ObjectNode json = page(found, intent -> intent.id, views()::intent).put("object", "search_result");
         JsonNode data = json.path("data");
         return json.put(
@@ -50,6 +48,19 @@ record Reads(Account account, String url, Form form) {
                 json.path("has_more").asBoolean()
                         ? data.path(data.size() - 1).path("id").asString()
                         : null);
+    }
+
+    private Predicate<Intent> clause(String text) {
+        Matcher clause = CLAUSE.matcher(text);
+        if (!clause.matches()) {
+            throw ApiError.invalid("", "The query can't be parsed.").with("param", "query");
+        } else if (clause.group("status") != null) {
+            return intent -> account.status(account.expired(intent)).label().equals(clause.group("status"))
+                    == clause.group("not").isEmpty();
+        } else if (clause.group("before") != null) {
+            return intent -> intent.createdUs < Long.parseLong(clause.group("before")) * 1_000_000;
+        }
+        return intent -> clause.group("value").equals(intent.metadata.get(clause.group("key")));
     }
 
     ObjectNode charges() {

@@ -263,6 +263,7 @@ record StripeDialect(FakeStripe fake, Backend backend) implements Dialect {
             case CREATE_INTENT -> views.intent(intents.create(form, latencyUs));
             case CONFIRM -> views.intent(intents.confirm(account.intent(call.id(), 404), form));
             case CAPTURE -> views.intent(intents.capture(account.intent(call.id(), 404), form));
+            case UPDATE -> views.intent(Intents.label(account.intent(call.id(), 404), form.metadata()));
             case CANCEL -> views.intent(intents.cancel(account.intent(call.id(), 404), form));
             case CREATE_CUSTOMER -> Views.object("customer", account.newId("cus_"));
             case CREATE_REFUND -> views.refund(new Outflows(account).refund(form, this::catchUp));

@@ -37,6 +37,13 @@ final class Copier implements Copies {
         later();
     }
 
+    /** Lets time pass until it has one. */
+    Copy takeOne() {
+        start();
+        Violation.unless(world.time().passUntil(() -> !copies.isEmpty(), 60_000), "no backup is taken");
+        return copies.getFirst();
+    }
+
     List<Copy> copies() {
         return copies;
     }

@@ -2,7 +2,6 @@ package pay.tessaly.simulation.backup;
 
 import pay.tessaly.cluster.host.Disk;
 import pay.tessaly.simulation.world.Machine;
-import pay.tessaly.simulation.world.Violation;
 import pay.tessaly.simulation.world.World;
 
 /** A restore for a scenario that has checks of its own. */
@@ -12,9 +11,7 @@ public final class QuickRestore {
     /** Takes a backup, stops the cluster, and starts and promotes a new one from that. */
     public static void play(World world) {
         Copier copier = new Copier(world);
-        copier.start();
-        Violation.unless(world.time().passUntil(() -> !copier.copies().isEmpty(), 60_000), "no backup is taken");
-        Copier.Copy copy = copier.copies().getFirst();
+        Copier.Copy copy = copier.takeOne();
         Disk backup = copier.write(copy);
         world.machines().forEach(Machine::kill);
         new RestoreSteps(world).startAndPromote(copy, backup);

@@ -86,6 +86,8 @@ public final class RestoredOneCapture extends RestoreScenario {
         world.time().passMs(10_000);
         Set<String> inDoubt = Set.of("refunded-first", "disputed-first", "lost", "overlapped");
         Violation.unless(checkoutsWithBreaks().equals(inDoubt), "the breaks are %s", openBreaks());
+        JsonNode holds = client.get("/v1/sellers/b/payout-holds");
+        Violation.unless(!holds.path("holds").isEmpty(), "a seller whose share is in doubt has no hold");
         Violation.unless(!books().equals(before), "the lost refund made no difference to %s", before);
         expect(client.await("PUT", sharesOf("overlapped"), lostShares.toString()), "/legs/0/seller", "a");
         for (JsonNode found : openBreaks()) {

@@ -48,6 +48,7 @@ final class GatewayVariants {
             Map.entry("resend", 1),
             Map.entry("early-resend", 1),
             Map.entry("lost-history", 3),
+            Map.entry("lost-books", 2),
             Map.entry("carts-restore", 2),
             Map.entry("restored-challenges", 1),
             Map.entry("restored-failover", 1),

@@ -17,7 +17,7 @@ import pay.tessaly.simulation.world.World;
 final class StripeSuites {
     /** Other suites, with the seeds that a build runs. Their checks know no fees. */
     private static final Map<String, Integer> VARIANTS =
-            Map.of("elections", 6, "failover", 4, "faults", 10, "restore", 2, "legs", 2);
+            Map.of("elections", 6, "failover", 4, "faults", 10, "restore", 2, "legs", 2, "lost-books", 2);
 
     /** These leave their own set-up out, since it may add a gateway, and a cluster at Stripe has no other. */
     private static final Map<String, Integer> ALONE = Map.of("attempts", 2, "restored-attempts", 2);

@@ -118,10 +118,7 @@ class ForgottenKeyTest {
         shop.steps.nameKnownGateways();
         if (isListed) {
             shop.world.gateway().intercept(_ -> null);
-            shop.steps.require(
-                    "pending",
-                    "{\"references\": [\"%s:c:c:a:1\"]}"
-                            .formatted(shop.world.placement().orElseThrow().clusterName()));
+            listCapture("c:a");
         } else {
             shop.world.time().passMs(400_000);
         }
@@ -134,6 +131,49 @@ class ForgottenKeyTest {
         sellFor(40);
 
         assertThat(capturesOfC()).isOne();
+    }
+
+    @Test
+    void aListedCaptureIsNotMadeAgainThoughAnotherLegsIsOpen() {
+        backUpAHoldWithoutListedCaptures("a", "b", "d");
+        shop.world.gateway().setWeather(WITH_BANK);
+        shop.post("c/legs/a/capture");
+        shop.restore(request -> request.target().matches("/v1/operations\\?.*:c:c:a.*") ? NOTHING : null);
+        shop.steps.promote();
+        shop.steps.await("can_resume");
+        assertThat(shop.post("c/legs/a/capture").status()).isEqualTo(409);
+        shop.world.time().passMs(70_000);
+        shop.steps.resumeSales("{}");
+        shop.post("c/confirm");
+        shop.postOnce("c/legs/b/capture");
+        shop.world.gateway().intercept(_ -> null);
+        listCapture("c:a");
+        shop.steps.openPayouts();
+        shop.call("DELETE", "/v1/restore", "");
+
+        sellFor(5);
+        shop.postOnce("c/legs/a/capture");
+        sellFor(40);
+
+        assertThat(capturesOfC()).isEqualTo(2);
+    }
+
+    @Test
+    void aListedCaptureOfANewOrderPutsItInNoDoubt() {
+        shop.backUp();
+        shop.restoreAndPromote();
+        shop.steps.resumeSales("{}");
+        shop.order("c", Shop.MANUAL, "a", "b");
+        shop.post("c/legs/a/capture");
+        listCapture("c:a");
+
+        assertThat(shop.post("c/legs/b/capture").text("status")).isEqualTo("completed");
+    }
+
+    private void listCapture(String leg) {
+        shop.steps.nameKnownGateways();
+        String cluster = shop.world.placement().orElseThrow().clusterName();
+        shop.steps.require("pending", "{\"references\": [\"%s:c:%s:1\"]}".formatted(cluster, leg));
     }
 
     private void backUpAHoldWithoutListedCaptures(String... sellers) {

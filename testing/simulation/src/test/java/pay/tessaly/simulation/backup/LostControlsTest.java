@@ -76,7 +76,7 @@ class LostControlsTest {
         shop.assertBooksAgree();
     }
 
-    /** The lost cluster released the reserve and paid it out. The sale that is sent again fills it anew, so the seller owes it meanwhile. */
+    /** The lost cluster released the reserve and paid it out. The sale that is sent again doesn't fill it anew, which would make a debt. */
     @Test
     void aReserveThatWasPaidOutIsNotPaidAgain() {
         admin(SETTINGS);
@@ -89,9 +89,7 @@ class LostControlsTest {
         sellAgain();
         assertThat(shop.payOut("a", "p", 5).text("status")).isEqualTo("paid");
         shop.steps.resume("{}");
-        assertThat(shop.payable("a")).isEqualTo(-200);
 
-        shop.world.time().passMs(630_000);
         assertThat(shop.payable("a")).isZero();
         assertThat(admin("GET /v1/accounts/seller:a:reserve?currency=USD").number("balance"))
                 .isZero();

@@ -5,19 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Violation;
 
-/** Open bugs by which a restore that follows the manual leaves other books than the lost cluster had. */
-class OpenRestoresTest {
+/** A restore that follows the manual leaves the books that the lost cluster had, or holds the seller whose books may differ. */
+class RestoredBooksTest {
     private static final String REPAYMENT =
             "PUT /v1/sellers/a/repayments/wire {'currency':'USD','amount':400,'reason':'r'}";
 
     private Shop shop = new Shop();
 
     @Test
-    @ExpectedToFail(value = "restore-pays-out-the-reserve", withExceptions = AssertionError.class)
     void aReserveIsHeldAgainThoughTheRestWasPaidOut() {
         setReserve(5000);
         shop.backUp();
@@ -32,11 +30,27 @@ class OpenRestoresTest {
         resume();
 
         assertThat(reserve()).isEqualTo(1000);
+        assertThat(holds()).isEmpty();
     }
 
     @Test
-    @ExpectedToFail(value = "restore-applies-later-reserve-to-earlier-sales", withExceptions = AssertionError.class)
-    void aSaleKeepsTheReserveOfItsDay() {
+    void aSellerIsHeldIfADebitMayHaveFoundAnotherReserve() {
+        setReserve(1000);
+        shop.backUp();
+        shop.sell("one", "a");
+        shop.refund("one", "a", 400);
+        shop.sell("two", "a");
+
+        shop.restoreAndPromote();
+        shop.order("one", "", "a");
+        shop.order("two", "", "a");
+        resume();
+
+        assertThat(holds()).singleElement().asString().contains("the order of this seller's sales and debits");
+    }
+
+    @Test
+    void aSellerIsHeldIfASaleMayHaveHadAnotherRate() {
         setReserve(5000);
         shop.backUp();
         shop.sell("one", "a");
@@ -47,11 +61,11 @@ class OpenRestoresTest {
         shop.order("one", "", "a");
         resume();
 
-        assertThat(reserve()).isEqualTo(500);
+        assertThat(holds()).singleElement().asString().contains("before the change of their reserve");
+        assertThat(shop.payOut("a", "p", 5).text("reason")).isEqualTo("held");
     }
 
     @Test
-    @ExpectedToFail(value = "restore-refuses-repaid-debt", withExceptions = AssertionError.class)
     void aLostRepaymentCanBeRepeated() {
         shop.sell("one", "a");
         shop.payOut("a", "p", 5);
@@ -62,10 +76,55 @@ class OpenRestoresTest {
         shop.restore();
 
         assertThat(call(REPAYMENT).status()).isEqualTo(200);
+        shop.steps.promote();
+        resume();
+        assertThat(shop.payable("a")).isZero();
+        assertThat(call(REPAYMENT.replace("wire", "new")).text("code")).isEqualTo("exceeds_debt");
     }
 
     @Test
-    @ExpectedToFail(value = "tax-adjustment-has-no-request", withExceptions = AssertionError.class)
+    void aLostDestinationCanBeRepeatedThoughTheBackupHasAPayoutOpen() {
+        shop.sell("one", "a");
+        shop.refuse("/v1/payouts", 503);
+        assertThat(shop.payOut("a", "p", 1).text("status")).isEqualTo("pending");
+        shop.backUp();
+
+        shop.restore();
+
+        assertThat(call("PUT /v1/sellers/a/destination {'account':'acct_new'}").status())
+                .isEqualTo(200);
+    }
+
+    @Test
+    void aRefusedRemittanceHasNoRequestToRepeat() {
+        assertThat(require("PUT /v1/tax-remittances/early {'currency':'USD','amount':80}")
+                        .text("status"))
+                .isEqualTo("failed");
+        shop.world.time().passMs(3000);
+
+        assertThat(require("GET /v1/events?types=audit.recorded").body().toString())
+                .contains("remittance.refused")
+                .doesNotContain("/v1/tax-remittances");
+    }
+
+    @Test
+    void anOrderKeepsTheReasonOfItsVoidAtStripe() {
+        shop = Shop.atStripe();
+        shop.backUp();
+        String order =
+                "PUT /v1/checkouts/c?wait=5 {'shopper':'u','currency':'USD','payment_method':'tok_decline_capture','legs':[{'seller':'a','amount':1000}]}";
+        String reason = require(order).text("reason");
+
+        shop.restoreAndPromote();
+        call(order);
+        resume();
+
+        assertThat(require("GET /v1/checkouts/c").text("reason"))
+                .isEqualTo(reason)
+                .isEqualTo("capture_declined");
+    }
+
+    @Test
     void anAdjustmentOfTaxCanBeRepeatedFromItsEvent() {
         require("PUT /v1/checkouts/one?wait=5 {'shopper':'u','currency':'USD','payment_method':'tok',"
                 + "'legs':[{'seller':'a','amount':1000,'tax':80}]}");
@@ -78,8 +137,7 @@ class OpenRestoresTest {
     }
 
     @Test
-    @ExpectedToFail(value = "restore-leaves-stripe-challenges-open", withExceptions = AssertionError.class)
-    void theFinishFindsALostOrdersChallengeAtStripe() {
+    void theFinishVoidsALostOrdersChallengeAtStripe() {
         shop = Shop.atStripe();
         shop.backUp();
         require("PUT /v1/checkouts/lost?wait=5 {'shopper':'u','currency':'USD','payment_method':'tok_3ds',"
@@ -89,7 +147,16 @@ class OpenRestoresTest {
         shop.steps.resume("{}");
         require("DELETE /v1/restore");
 
-        assertThat(listedHolds()).anyMatch(reference -> reference.contains(":a:lost:"));
+        List<String> open = listedHolds();
+        assertThat(open).singleElement().asString().contains(":a:lost:");
+        assertThat(require("POST /v1/restore/holds {'references':['%s']}".formatted(open.getFirst()))
+                        .number("voided"))
+                .isOne();
+        assertThat(listedHolds()).isEmpty();
+    }
+
+    private List<String> holds() {
+        return require("GET /v1/sellers/a/payout-holds").body().findValuesAsString("reason");
     }
 
     private List<String> listedHolds() {
@@ -123,7 +190,6 @@ class OpenRestoresTest {
         return require("GET /v1/accounts/seller:a:reserve?currency=USD").number("balance");
     }
 
-    /** Its failure isn't the expected one. */
     private Reply require(String call) {
         Reply reply = call(call);
         Violation.unless(reply.isSuccess(), "%s", reply);
