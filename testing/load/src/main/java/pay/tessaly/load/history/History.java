@@ -83,6 +83,12 @@ public final class History {
         return checkouts;
     }
 
+    public static final boolean QUICK = System.getenv("QUICK") != null;
+
+    public boolean isFollowedByAny(String id) {
+        return plan.isInAnySample(id, followedShare);
+    }
+
     public boolean isFollowed(int checkout) {
         return plan.isInSample(checkout, followedShare);
     }

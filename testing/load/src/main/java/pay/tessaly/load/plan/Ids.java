@@ -130,7 +130,7 @@ public final class Ids {
         return number(id, Integer.MAX_VALUE) == OTHER_PART ? (int) (unscramble(id) >>> Integer.SIZE) : part.index();
     }
 
-    private long unscramble(String id) {
+    long unscramble(String id) {
         return salt
                 ^ HashCommon.invMix(
                         areUuids
