@@ -22,9 +22,6 @@ final class Cells {
     final long version;
     private final Map<String, List<String>> relaysByAddress = new HashMap<>();
 
-    private final java.util.Set<String> hubs = new java.util.HashSet<>();
-    private final Map<String, List<String>> ofHubs = new HashMap<>();
-
     Cells(Placement placement) {
         version = placement.version();
         Map<String, Integer> led = new HashMap<>();
@@ -32,9 +29,6 @@ final class Cells {
                 new LeaderWeights(placement.shards(), placement.members().size());
         for (Shard shard : placement.shards()) {
             boolean heavy = shard.id() == Shard.DIRECTORY_ID || weights.of(shard.kind()) > 0;
-            if (weights.of(shard.kind()) > 0) {
-                hubs.add(shard.node(shard.preferred()));
-            }
             led.merge(shard.node(shard.preferred()), heavy ? placement.shards().size() : 1, Integer::sum);
         }
         // Relaying is work, so it goes to those that lead least. But one that leads nothing may be dead, cold or slow.
@@ -58,22 +52,12 @@ final class Cells {
                         .map(Member::address)
                         .toList();
                 cell.forEach(member -> relaysByAddress.put(member.address(), relays));
-                for (Member member : cell) {
-                    if (hubs.contains(member.name())) {
-                        List<String> own = new ArrayList<>(List.of(member.address()));
-                        own.addAll(relays.subList(0, Math.min(1, relays.size())));
-                        ofHubs.put(member.address(), own);
-                    }
-                }
             }
         }
     }
 
     /** The relays of this node's cell, best first. A stranger has none. */
     List<String> relaysOf(String address) {
-        if (Trial.get(0) == Trial.TWO_HOPS && ofHubs.containsKey(address)) {
-            return ofHubs.get(address);
-        }
         return relaysByAddress.getOrDefault(address, List.of());
     }
 }

@@ -88,7 +88,7 @@ public final class MessageBatcher {
             long nowMs = loop.nowMs();
             // Ticks have gathered the messages already.
             boolean isPaced =
-                    Pace.appliesTo(view) && messages.perS(nowMs) >= BUSY_MESSAGES_PER_S && (!tick.isGathering() || (this == ofCalls && Trial.get(4) > 0));
+                    Pace.appliesTo(view) && messages.perS(nowMs) >= BUSY_MESSAGES_PER_S && !tick.isGathering();
             long paceMs = intervalMs.getAsLong();
             long waitMs = isPaced ? Math.clamp(flushedMs + paceMs - nowMs, 0, paceMs) : 0;
             flushedMs = nowMs + waitMs;

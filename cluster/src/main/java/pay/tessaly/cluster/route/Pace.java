@@ -29,10 +29,10 @@ final class Pace {
     }
 
     long callsMs() {
-        return Trial.get(1) > 0 ? Trial.get(1) : callsMs;
+        return callsMs;
     }
 
     long raftMs() {
-        return Trial.get(2) > 0 ? Trial.get(2) : callsMs - RAFT_SOONER_MS;
+        return callsMs - RAFT_SOONER_MS;
     }
 }

@@ -86,7 +86,6 @@ public final class Relay {
                 leastPerS * DENSE_CALLS * view.placement().members().size());
         double slack = relaying ? HYSTERESIS : 1;
         relaying = perS * slack >= leastPerS && perS <= mostPerS * slack;
-        relaying = Trial.get(0) == Trial.AS_IS ? relaying : Trial.get(0) != Trial.DIRECT && perS > 20;
         messageBatcher.pace().follow(relaying ? monitor.usualRoundTripMs() : 0);
         return relaying;
     }

@@ -162,7 +162,7 @@ public final class OutboxRelay {
     private boolean mayPush(int ledgerShard) {
         Outage outage = outages[ledgerShard];
         return outage == null
-                ? pay.tessaly.cluster.route.Trial.get(3) > 0 ? inFlight[ledgerShard] < pay.tessaly.cluster.route.Trial.get(3) : inFlight[ledgerShard]
+                ? inFlight[ledgerShard]
                         < Math.clamp(IN_FLIGHT_BUDGET / inFlight.length, MIN_WINDOW, MAX_WINDOW)
                                 * (leader.overlapsRounds() ? FAR_FACTOR : 1)
                 : inFlight[ledgerShard] == 0 && context.reactor().loop().nowMs() >= outage.retryAtMs;

@@ -32,19 +32,15 @@ public final class Audit {
         // The shares make up one record only if all are read after the last part has stopped.
         peers.awaitAll();
         if (history.plan().workload().client().paymentMethods().isEmpty()) {
-            read(records, gateway, peers, history);
+            read(records, gateway, peers);
         } else {
             for (GatewayRecord record : records.reversed()) {
                 gateway.spareHolds.beginGateway(gateway.checkouts);
-                read(List.of(record), gateway, peers, history);
+                read(List.of(record), gateway, peers);
                 gateway.spareHolds.endGateway();
             }
         }
 
-        if (History.QUICK) {
-            history.findings().gap("no audit");
-            return new Outcomes(history, gateway, new long[history.plan().checkouts()], new long[history.transferCount()], 0);
-        }
         JournalFacts journal = new JournalFacts(history, gateway, skewUs, earlier.aloneSinceUs());
         LedgerAudit books = new LedgerAudit(history, journal, ledger, peers);
         try {
@@ -79,14 +75,14 @@ public final class Audit {
         return new Outcomes(history, gateway, checkoutFinalUs, transferFinalUs, books.entries());
     }
 
-    private static void read(List<GatewayRecord> records, GatewayFacts gateway, Peers peers, History history)
+    private static void read(List<GatewayRecord> records, GatewayFacts gateway, Peers peers)
             throws IOException, InterruptedException {
         peers.shuffle(
                 GatewayOperation.class,
                 outlet -> InParallel.run(
                         records,
                         record -> record.read(
-                                peers.self(), operation -> { if (!History.QUICK || history.isFollowedByAny(operation.checkout())) outlet.send(gateway.partOf(operation), operation); })),
+                                peers.self(), operation -> outlet.send(gateway.partOf(operation), operation))),
                 gateway::add);
     }
 }

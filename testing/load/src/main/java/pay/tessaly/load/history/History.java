@@ -83,12 +83,6 @@ public final class History {
         return checkouts;
     }
 
-    public static final boolean QUICK = System.getenv("QUICK") != null;
-
-    public boolean isFollowedByAny(String id) {
-        return plan.isInAnySample(id, followedShare);
-    }
-
     public boolean isFollowed(int checkout) {
         return plan.isInSample(checkout, followedShare);
     }

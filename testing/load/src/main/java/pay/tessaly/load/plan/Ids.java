@@ -130,7 +130,7 @@ public final class Ids {
         return number(id, Integer.MAX_VALUE) == OTHER_PART ? (int) (unscramble(id) >>> Integer.SIZE) : part.index();
     }
 
-    long unscramble(String id) {
+    private long unscramble(String id) {
         return salt
                 ^ HashCommon.invMix(
                         areUuids

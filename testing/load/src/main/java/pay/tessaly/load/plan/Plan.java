@@ -160,15 +160,6 @@ public final class Plan {
         return uniform(Draw.SAMPLE, checkout) < share;
     }
 
-    public boolean isInAnySample(String id, double share) {
-        if (ids().number(id, Integer.MAX_VALUE) < Ids.OTHER_PART) {
-            return false;
-        }
-        long plain = ids().unscramble(id);
-        long ofPart = HashCommon.murmurHash3(HashCommon.murmurHash3(workload.seed()) + (plain >>> 32) + 1);
-        return (HashCommon.murmurHash3(ofPart + ((long) Draw.SAMPLE.ordinal() << Integer.SIZE) + (int) plain) >>> TOP_BITS_SHIFT) * 0x1.0p-53 < share;
-    }
-
     private double uniform(Draw draw, int checkout) {
         return (hash(draw, checkout) >>> TOP_BITS_SHIFT) * 0x1.0p-53;
     }

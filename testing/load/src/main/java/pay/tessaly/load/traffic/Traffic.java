@@ -80,7 +80,7 @@ public final class Traffic {
         spans.collectDuring(() -> runOnAllWorkers(Worker::play, this::describeTraffic));
         // The sweep would slow the last checkouts, which are still being timed, so it waits for every worker.
         long ids = stage.plan().checkouts() + (long) stage.history().transferCount();
-        if (!History.QUICK) runOnAllWorkers(
+        runOnAllWorkers(
                 Worker::sweep, () -> String.format(Locale.ROOT, "read %,d of %,d ids again", progress.readBack(), ids));
 
         List<WindowMeter> meters = newMeters();
