@@ -6,6 +6,8 @@ plant packets-not-paced packets-24:1 route/MessageBatcher 'waitMs > 0' false
 plant dead-relay-kept dead-relay:1 route/RelayMonitor 'return nowMs - answeredPingMs >= SILENT_MS;' 'return false;'
 plant slow-relay-kept slow-relay:1 route/RelayMonitor 'SLOW_MARGIN_MS = 30' 'SLOW_MARGIN_MS = 30_000'
 plant no-detour cut-relay:1 route/Relay 'detour == null' true
+plant hubs-called-straight hub-packets:1 route/Ways 'cells.isHub(shard)' false
+plant no-detour-to-hubs cut-hub-relay:1 route/Relay 'detour == null' true
 plant relay-poses-as-sender dead-relay:1 route/Relay 'owner.recipient.accept(sender, carried);' 'owner.recipient.accept(from, carried);'
 
 # A busy reactor's ticks.

@@ -1,6 +1,7 @@
 package pay.tessaly.cluster.route;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +21,9 @@ final class Cells {
     private static final int RELAYS_A_CELL = 3;
 
     final long version;
+    final double usualSize;
+    private final BitSet hubs = new BitSet();
+    private final int hubCount;
     private final Map<String, List<String>> relaysByAddress = new HashMap<>();
 
     Cells(Placement placement) {
@@ -28,9 +32,11 @@ final class Cells {
         LeaderWeights weights =
                 new LeaderWeights(placement.shards(), placement.members().size());
         for (Shard shard : placement.shards()) {
-            boolean heavy = shard.id() == Shard.DIRECTORY_ID || weights.of(shard.kind()) > 0;
+            hubs.set(shard.id(), weights.of(shard.kind()) > 0);
+            boolean heavy = shard.id() == Shard.DIRECTORY_ID || isHub(shard.id());
             led.merge(shard.node(shard.preferred()), heavy ? placement.shards().size() : 1, Integer::sum);
         }
+        hubCount = hubs.cardinality();
         // Relaying is work, so it goes to those that lead least. But one that leads nothing may be dead, cold or slow.
         Comparator<Member> fittestFirst =
                 Comparator.comparing(member -> led.getOrDefault(member.name(), Integer.MAX_VALUE));
@@ -40,9 +46,9 @@ final class Cells {
                 .members()
                 .forEach(member -> zones.computeIfAbsent(member.zone(), _ -> new ArrayList<>())
                         .add(member));
-        double cellSize = Math.sqrt(placement.members().size()) + 1;
+        usualSize = Math.sqrt(placement.members().size()) + 1;
         for (List<Member> zone : zones.values()) {
-            int cells = Math.max(1, (int) Math.round(zone.size() / cellSize));
+            int cells = Math.max(1, (int) Math.round(zone.size() / usualSize));
             for (int index = 0; index < cells; index++) {
                 List<Member> cell = zone.subList(index * zone.size() / cells, (index + 1) * zone.size() / cells);
                 List<String> relays = cell.stream()
@@ -54,6 +60,15 @@ final class Cells {
                 cell.forEach(member -> relaysByAddress.put(member.address(), relays));
             }
         }
+    }
+
+    /** Whether the shard is of a {@link LeaderWeights scarce} kind, so that its leader has many more calls than any caller makes. */
+    boolean isHub(int shard) {
+        return hubs.get(shard);
+    }
+
+    int hubCount() {
+        return hubCount;
     }
 
     /** The relays of this node's cell, best first. A stranger has none. */

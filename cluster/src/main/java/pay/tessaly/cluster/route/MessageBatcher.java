@@ -26,7 +26,7 @@ public final class MessageBatcher {
     private final View view;
     private final BiConsumer<String, byte[]> network;
     private final ArrayDeque<Encoder> spare = new ArrayDeque<>();
-    private final Pace pace = new Pace();
+    private final Pace pace;
     private final Tick tick;
     private final Packets ofRaft;
     private final Packets ofCalls;
@@ -36,6 +36,7 @@ public final class MessageBatcher {
         this.loop = loop;
         this.view = view;
         this.network = network;
+        pace = new Pace(loop::nowMs);
         tick = new Tick(loop);
         ofRaft = new Packets(pace::raftMs);
         ofCalls = new Packets(pace::callsMs);
@@ -89,8 +90,8 @@ public final class MessageBatcher {
             // Ticks have gathered the messages already.
             boolean isPaced =
                     Pace.appliesTo(view) && messages.perS(nowMs) >= BUSY_MESSAGES_PER_S && !tick.isGathering();
-            long paceMs = intervalMs.getAsLong();
-            long waitMs = isPaced ? Math.clamp(flushedMs + paceMs - nowMs, 0, paceMs) : 0;
+            long paceMs = isPaced ? intervalMs.getAsLong() : 0;
+            long waitMs = Math.clamp(flushedMs + paceMs - nowMs, 0, paceMs);
             flushedMs = nowMs + waitMs;
             if (waitMs > 0) {
                 loop.schedule(waitMs, this::flush);

@@ -14,7 +14,11 @@ final class RateMeter {
     }
 
     void count() {
-        count++;
+        add(1);
+    }
+
+    void add(int amount) {
+        count += amount;
     }
 
     double perS(long nowMs) {

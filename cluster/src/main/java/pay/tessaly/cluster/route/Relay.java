@@ -10,7 +10,7 @@ import pay.tessaly.cluster.host.Loop;
 /**
  * One reactor's part in carrying calls and answers across a large cluster: from the sender to the relay of its
  * {@link Cells cell}, to the relay of the receiver's cell, to the receiver. A node then fills a packet for one peer,
- * where it would send nearly empty ones to all.
+ * where it would send nearly empty ones to all. A call's {@link Way} may leave one of the relays out.
  *
  * <p>A relay keeps nothing and passes a message on once, over four hops at most. So it can only lose, delay or reorder
  * messages, as the network may. Consensus and gossip never use it, so it can't depose a leader or hide a node. Every hop
@@ -20,23 +20,14 @@ public final class Relay {
     /** A larger message is worth a packet of its own. */
     static final int MAX_MESSAGE_BYTES = 8 << 10;
 
-    /** With this many calls for each peer in each interval, direct packets are full enough to be worth the hops saved. */
-    private static final double DENSE_CALLS = 1.0 / 3;
-
-    /** A relay carries its whole cell's calls, which this bounds. */
-    private static final double MAX_CALLS_PER_S = 4000;
-
-    /** How far the rate must leave its range to end relaying, since each switch may reorder messages. */
-    private static final double HYSTERESIS = 1.3;
-
     /** What the receiver of a {@code RELAY} message is to do. */
     private enum Kind {
-        TO_OWN_RELAY,
-        TO_FAR_RELAY,
+        TO_FIRST_RELAY,
+        TO_LAST_RELAY,
         TO_RECEIVER,
         PING,
         PONG,
-        /** From a relay that can't reach the receiver, to another of the same cell. */
+        /** From a relay that can't reach the receiver, to one of the receiver's cell. */
         DETOUR;
 
         static final List<Kind> ALL = List.of(values());
@@ -56,8 +47,6 @@ public final class Relay {
     private final View view;
     private final Owner owner;
     private final RelayMonitor monitor;
-    private final RateMeter calls;
-    private boolean relaying;
 
     public Relay(int reactor, Loop loop, MessageBatcher messageBatcher, View view, Owner owner) {
         this.reactor = reactor;
@@ -66,58 +55,56 @@ public final class Relay {
         this.view = view;
         this.owner = owner;
         monitor = new RelayMonitor(owner.address, this::ping);
-        calls = new RateMeter(loop.nowMs());
     }
 
     boolean isOwn(String address) {
         return address.equals(owner.address);
     }
 
-    /** Counts a new call, and says whether it should be relayed. */
-    boolean takesCall(String address) {
-        if (!Pace.appliesTo(view) || address.equals(owner.address)) {
-            return false;
-        }
-        calls.count();
-        double perS = calls.perS(loop.nowMs());
-        double leastPerS = 1000.0 / Pace.SHORTEST_CALLS_MS;
-        double mostPerS = Math.min(
-                MAX_CALLS_PER_S,
-                leastPerS * DENSE_CALLS * view.placement().members().size());
-        double slack = relaying ? HYSTERESIS : 1;
-        relaying = perS * slack >= leastPerS && perS <= mostPerS * slack;
-        messageBatcher.pace().follow(relaying ? monitor.usualRoundTripMs() : 0);
-        return relaying;
-    }
-
-    /** Sends a message through the relays that are fit, if any are. */
-    void send(String address, Message.Type type, int target, Encodable body) {
-        if (owner.mayTalkTo.test(address)) {
-            toRelay(Kind.TO_OWN_RELAY, owner.address, address, out -> Message.write(out, type, target, body));
+    /** Sends a call or its answer. A relay that isn't fit is left out. */
+    void send(Way way, String address, Message.Type type, int target, Encodable body) {
+        if (way == Way.STRAIGHT) {
+            messageBatcher.send(address, type, target, body);
+        } else if (owner.mayTalkTo.test(address)) {
+            Encodable message = out -> Message.write(out, type, target, body);
+            if (way == Way.THROUGH_BOTH_CELLS) {
+                toRelay(owner.address, Kind.TO_FIRST_RELAY, owner.address, address, message);
+            } else {
+                String caller = type == Message.Type.ANSWER ? address : owner.address;
+                toRelay(caller, Kind.TO_LAST_RELAY, owner.address, address, message);
+            }
         }
     }
 
-    /** A hop that has no fit relay, or that would lead back, is left out. */
-    private void toRelay(Kind hop, String sender, String receiver, Encodable message) {
-        List<String> relays = view.cells().relaysOf(hop == Kind.TO_OWN_RELAY ? sender : receiver);
-        String relay = monitor.choose(relays, loop.nowMs());
+    /**
+     * A hop that has no fit relay, or that would lead back, is left out.
+     *
+     * @param neighbour a node of the relay's cell
+     */
+    private void toRelay(String neighbour, Kind hop, String sender, String receiver, Encodable message) {
+        String relay = monitor.choose(view.cells().relaysOf(neighbour), loop.nowMs());
         if (receiver.equals(relay)) {
             pass(receiver, Kind.TO_RECEIVER, sender, receiver, message);
         } else if (relay != null && !relay.equals(owner.address) && !relay.equals(sender)) {
             pass(relay, hop, sender, receiver, message);
-        } else if (hop == Kind.TO_OWN_RELAY) {
-            toRelay(Kind.TO_FAR_RELAY, sender, receiver, message);
-        } else {
+        } else if (hop == Kind.TO_FIRST_RELAY) {
+            toFarRelay(sender, receiver, message);
+        } else if (owner.address.equals(relay)) {
             toReceiver(sender, receiver, message);
+        } else {
+            pass(receiver, Kind.TO_RECEIVER, sender, receiver, message);
         }
     }
 
-    /** A link that only this node has lost mustn't part the receiver from everyone. */
+    private void toFarRelay(String sender, String receiver, Encodable message) {
+        toRelay(receiver, Kind.TO_LAST_RELAY, sender, receiver, message);
+    }
+
+    /** The last relay's part. A link that only this node has lost mustn't part the receiver from everyone. */
     private void toReceiver(String sender, String receiver, Encodable message) {
         String detour = null;
-        List<String> relays = view.cells().relaysOf(receiver);
-        if (relays.contains(owner.address) && !monitor.answers(receiver, loop.nowMs())) {
-            List<String> others = relays.stream()
+        if (!monitor.answers(receiver, loop.nowMs())) {
+            List<String> others = view.cells().relaysOf(receiver).stream()
                     .filter(relay -> !relay.equals(owner.address) && !relay.equals(receiver))
                     .toList();
             detour = monitor.choose(others, loop.nowMs());
@@ -146,8 +133,8 @@ public final class Relay {
     public void receive(String from, Message message) {
         Decoder in = message.body();
         switch (in.choice(Kind.ALL)) {
-            case TO_OWN_RELAY -> toRelay(Kind.TO_FAR_RELAY, in.text(), in.text(), in::copyRest);
-            case TO_FAR_RELAY -> toReceiver(in.text(), in.text(), in::copyRest);
+            case TO_FIRST_RELAY -> toFarRelay(in.text(), in.text(), in::copyRest);
+            case TO_LAST_RELAY -> toReceiver(in.text(), in.text(), in::copyRest);
             case DETOUR -> {
                 String sender = in.text();
                 String receiver = in.text();
@@ -168,7 +155,10 @@ public final class Relay {
                         message.target(),
                         out -> out.choice(Kind.PONG).number(pingedMs));
             }
-            case PONG -> monitor.onPong(from, in.number(), loop.nowMs());
+            case PONG -> {
+                monitor.onPong(from, in.number(), loop.nowMs());
+                messageBatcher.pace().follow(monitor.usualRoundTripMs());
+            }
         }
     }
 }

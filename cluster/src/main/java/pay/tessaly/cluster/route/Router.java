@@ -61,13 +61,14 @@ public final class Router {
     /** A front reactor has the clients of two cores. */
     private static final int MAX_CALLS = 100_000;
 
-    /** Added to the number of the calling reactor in a call that is relayed, so that its answer is too. */
-    private static final int RELAYED = 1 << 8;
+    /** A call names its reactor, and its {@link Way} in multiples of this. Up to 0.7, any multiple meant both cells. */
+    private static final int WAY_UNIT = 1 << 8;
 
     private final int reactor;
     private final Loop loop;
-    private final MessageBatcher messageBatcher;
+    private final Tick tick;
     private final Relay relay;
+    private final Ways ways;
     private final View view;
     private final Bulkhead bulkhead;
     private final OpenCalls calls = new OpenCalls();
@@ -85,8 +86,9 @@ public final class Router {
     public Router(int reactor, Loop loop, MessageBatcher messageBatcher, Relay relay, View view) {
         this.reactor = reactor;
         this.loop = loop;
-        this.messageBatcher = messageBatcher;
+        tick = messageBatcher.tick();
         this.relay = relay;
+        ways = new Ways(loop, view);
         this.view = view;
         bulkhead = new Bulkhead(loop);
         nextId = loop.random().nextLong(1L << 55);
@@ -98,7 +100,7 @@ public final class Router {
     }
 
     Tick tick() {
-        return messageBatcher.tick();
+        return tick;
     }
 
     /** Commits a command. The answer holds what applying it gave. */
@@ -242,7 +244,7 @@ public final class Router {
     }
 
     private void send(Call call, String address) {
-        boolean relayed = mayRelay(call) && relay.takesCall(address);
+        Way way = mayRelay(call) && !relay.isOwn(address) ? ways.ofCall(call.shard(), call.body.length) : Way.STRAIGHT;
         call.sends++;
         call.undecided++;
         call.address = address;
@@ -252,13 +254,9 @@ public final class Router {
         call.overdueAtMs = call.sentMs + holdMs + OVERDUE_MS;
         call.firstLaterId = nextId;
         call.answersSeen = call.circuit.answers();
-        int caller = relayed ? reactor + RELAYED : reactor;
+        int caller = reactor + way.ordinal() * WAY_UNIT;
         Encodable message = out -> out.number(caller).number(call.id).raw(body, 0, body.length);
-        if (relayed) {
-            relay.send(address, call.type, call.shard(), message);
-        } else {
-            messageBatcher.send(address, call.type, call.shard(), message);
-        }
+        relay.send(way, address, call.type, call.shard(), message);
     }
 
     /** What looks for a leader, or tells that this node is alive, must depend on no third node. The loss of a held read would be noticed late. */
@@ -275,17 +273,14 @@ public final class Router {
     public Consumer<Answer> replyTo(String address, Decoder message) {
         int caller = message.count();
         long id = message.number();
+        Way way = Way.ALL.get(Math.min(caller / WAY_UNIT, Way.ALL.size() - 1));
         return given -> {
             Answer answer = given instanceof Answer.Ok(byte[] all) && all.length > MAX_ANSWER_BYTES
                     ? Oversized.refuse("a shard's answer", all.length, MAX_ANSWER_BYTES)
                     : given;
+            boolean isLarge = answer instanceof Answer.Ok(byte[] bytes) && bytes.length > Relay.MAX_MESSAGE_BYTES;
             Encodable body = out -> answer.write(out.number(id));
-            if (caller < RELAYED
-                    || (answer instanceof Answer.Ok(byte[] bytes) && bytes.length > Relay.MAX_MESSAGE_BYTES)) {
-                messageBatcher.send(address, Message.Type.ANSWER, caller % RELAYED, body);
-            } else {
-                relay.send(address, Message.Type.ANSWER, caller % RELAYED, body);
-            }
+            relay.send(isLarge ? Way.STRAIGHT : way, address, Message.Type.ANSWER, caller % WAY_UNIT, body);
         };
     }
 

@@ -7,8 +7,8 @@ import org.junit.jupiter.api.Test;
 
 class PaceTest {
     private final RelayMonitor monitor = new RelayMonitor("self", _ -> {});
-    private final Pace pace = new Pace();
     private long nowMs;
+    private final Pace pace = new Pace(() -> nowMs);
 
     @Test
     void itLengthensWhilePacketsQueueAndComesBackAfter() {
@@ -33,6 +33,15 @@ class PaceTest {
         assertThat(pace.callsMs()).isEqualTo(10);
 
         pingFor10Seconds(200);
+        assertThat(pace.callsMs()).isEqualTo(3);
+    }
+
+    @Test
+    void itComesBackWhenThePingsEnd() {
+        pingFor10Seconds(0);
+        pingFor10Seconds(200);
+        nowMs += 1000;
+
         assertThat(pace.callsMs()).isEqualTo(3);
     }
 

@@ -35,15 +35,31 @@ public final class FailingRelay implements Scenario {
     /** The tags of a relay's messages. */
     private static final List<Integer> ASKS_FOR_RELAYING = List.of(0, 1, 3);
 
+    private static final int TO_FIRST_RELAY = 0;
+    private static final int TO_LAST_RELAY = 1;
     private static final int LAST_HOP = 2;
 
     private final Timeline time;
+    private final int firstHop;
+    private final Predicate<Machine> mayBeCutOff;
     private final List<Reply> replies = new ArrayList<>();
     private final Map<String, Long> relayedBy = new HashMap<>();
     private long struckMessages;
     private boolean reading = true;
 
-    public FailingRelay(World world, Failure failure) {
+    public static FailingRelay betweenCells(World world, Failure failure) {
+        return new FailingRelay(world, failure, TO_FIRST_RELAY, _ -> true);
+    }
+
+    /** For a cluster whose ledger shards are so few that a call to one passes only its own cell's relay. */
+    public static FailingRelay beforeHubs(World world, Failure failure) {
+        world.time().passUntil(world::areLeadersInPlace, 30_000);
+        return new FailingRelay(world, failure, TO_LAST_RELAY, HubCensus.ledgerLeaders(world)::contains);
+    }
+
+    private FailingRelay(World world, Failure failure, int firstHop, Predicate<Machine> mayBeCutOff) {
+        this.firstHop = firstHop;
+        this.mayBeCutOff = mayBeCutOff;
         time = world.time();
         Readers.start(world, () -> reading, replies::add);
         time.passMs(WARM_MS);
@@ -89,7 +105,7 @@ public final class FailingRelay implements Scenario {
                     .collect(Collectors.partitioningBy(message -> failure == Failure.CUT_OFF_FROM_ONE
                             ? from == relay
                                     && (unreachable.isEmpty()
-                                            ? tag(message) == LAST_HOP
+                                            ? tag(message) == LAST_HOP && mayBeCutOff.test(to)
                                             : unreachable.contains(to) && tag(message) >= 0)
                             : to == relay && ASKS_FOR_RELAYING.contains(tag(message))));
             List<Message> held = struck.getOrDefault(true, List.of());
@@ -107,7 +123,7 @@ public final class FailingRelay implements Scenario {
 
     private byte[] count(Machine from, Machine to, byte[] packet) {
         for (Message message : Packets.messages(packet)) {
-            if (tag(message) == 0) {
+            if (tag(message) == firstHop) {
                 relayedBy.merge(to.name(), 1L, Long::sum);
             }
         }

@@ -72,14 +72,17 @@ public final class PacketCensus implements Scenario {
         report(sold, maxPacketsACheckout);
     }
 
-    private void checkOut() {
-        String path = "/v1/checkouts/c" + checkouts++;
+    static String order(Timeline time) {
         String legs = IntStream.range(0, time.any(CART_SIZES))
                 .mapToObj(
                         leg -> "{\"seller\": \"s" + leg + '-' + time.random().nextInt(10_000) + "\", \"amount\": 1000}")
                 .collect(Collectors.joining(","));
-        String order =
-                "{\"shopper\": \"u\", \"currency\": \"USD\", \"payment_method\": \"tok\", \"legs\": [" + legs + "]}";
+        return "{\"shopper\": \"u\", \"currency\": \"USD\", \"payment_method\": \"tok\", \"legs\": [" + legs + "]}";
+    }
+
+    private void checkOut() {
+        String path = "/v1/checkouts/c" + checkouts++;
+        String order = order(time);
         boolean timed = counting && time.chance(0.2);
         world.client().call("PUT", timed ? path + "?wait=5" : path, order, reply -> {
             Violation.unless(reply.isSuccess(), "a checkout wasn't accepted: %s", reply);

@@ -20,6 +20,11 @@ public final class Readers {
                 .withFaultyMs(6000);
     }
 
+    /** Its ledger shards are few enough to be hubs. */
+    public static Shape shapeWithHubs(Timeline time) {
+        return shape(time).withShards(6, 2);
+    }
+
     public static void start(World world, BooleanSupplier goOn, Consumer<Reply> onReply) {
         for (int reactor = 0; reactor < world.shape().nodes() * world.shape().reactors(); reactor++) {
             world.time()

@@ -7,6 +7,7 @@ import pay.tessaly.simulation.fault.OvertakenCancel;
 import pay.tessaly.simulation.fuzz.BadPackets;
 import pay.tessaly.simulation.network.CutOffNodes;
 import pay.tessaly.simulation.network.FailingRelay;
+import pay.tessaly.simulation.network.HubCensus;
 import pay.tessaly.simulation.network.PacketCensus;
 import pay.tessaly.simulation.network.Readers;
 import pay.tessaly.simulation.suite.Suites.Listed;
@@ -38,6 +39,10 @@ public final class NetworkSuites {
                 failing("dead-relay", FailingRelay.Failure.DEAD),
                 failing("slow-relay", FailingRelay.Failure.SLOW),
                 failing("cut-relay", FailingRelay.Failure.CUT_OFF_FROM_ONE),
+                new Listed(new Suite("hub-packets", _ -> HubCensus.shape(), world -> List.of(new HubCensus(world))), 1),
+                failingBeforeHubs("dead-hub-relay", FailingRelay.Failure.DEAD),
+                failingBeforeHubs("cut-hub-relay", FailingRelay.Failure.CUT_OFF_FROM_ONE),
+                new Listed(new Suite("hub-faults", Readers::shapeWithHubs, NetworkSuites::underFaults), 1),
                 new Listed(new Suite("relay-faults", Readers::shape, NetworkSuites::underFaults), 1),
                 new Listed(
                         new Suite(
@@ -69,7 +74,13 @@ public final class NetworkSuites {
     }
 
     private static Listed failing(String name, FailingRelay.Failure failure) {
-        return new Listed(new Suite(name, Readers::shape, world -> List.of(new FailingRelay(world, failure))), 1);
+        return new Listed(
+                new Suite(name, Readers::shape, world -> List.of(FailingRelay.betweenCells(world, failure))), 1);
+    }
+
+    private static Listed failingBeforeHubs(String name, FailingRelay.Failure failure) {
+        return new Listed(
+                new Suite(name, Readers::shapeWithHubs, world -> List.of(FailingRelay.beforeHubs(world, failure))), 1);
     }
 
     /** Ticks end on a node that is cut off, and on all once the faults and the readers have. */
