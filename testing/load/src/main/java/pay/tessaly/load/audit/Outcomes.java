@@ -140,7 +140,21 @@ public final class Outcomes {
         return overhead;
     }
 
-    /** The same with no allowance, for the checkouts that a fault found open or that came during its failover. */
+    /** The same for the accepted checkouts alone, each from its first attempt that wasn't refused. */
+    public Latencies addedOnceTaken(Window window) {
+        Latencies added = new Latencies();
+        timed().filter(checkout -> isScheduledIn(window, checkout) && history.isAccepted(checkout))
+                .forEach(checkout -> added.add(addedUs(checkout) - refusedForUs(checkout)));
+        return added;
+    }
+
+    private long refusedForUs(int checkout) {
+        return history.wasRefused(checkout)
+                ? seen.firstUnrefusedUs(checkout) - history.plan().scheduledUs(checkout)
+                : 0;
+    }
+
+    /** Like {@link #overhead} with no allowance, for the checkouts that a fault found open or that came during its failover. */
     public Latencies addedInFailover(long faultUs) {
         Latencies added = new Latencies();
         timed().filter(checkout -> wasOpenBetween(checkout, faultUs, faultUs + FAILOVER_US))

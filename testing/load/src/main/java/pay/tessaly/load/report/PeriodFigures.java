@@ -27,6 +27,9 @@ public record PeriodFigures(Period period, Map<Column, Double> values) {
         ADDED_P99_MS("p99"),
         /** Of the checkouts that were submitted in the period, where the last two are of those that ended in it. */
         ADDED_TO_NEW_P99_MS("to new"),
+        /** Of those that were accepted, from the attempt that was. */
+        ADDED_ONCE_TAKEN_P50_MS("once taken p50"),
+        ADDED_ONCE_TAKEN_P99_MS("p99"),
         COMPLETION_P50_MS("completed p50"),
         COMPLETION_P99_MS("p99");
 
@@ -41,6 +44,7 @@ public record PeriodFigures(Period period, Map<Column, Double> values) {
         Window window = period.window();
         Latencies saved = outcomes.timesToSave(window);
         Latencies added = outcomes.addedToAll(window);
+        Latencies onceTaken = outcomes.addedOnceTaken(window);
         Latencies completion = outcomes.timesToComplete(window);
         Map<Column, Double> values = new EnumMap<>(Column.class);
         values.put(Column.ACCEPTED_SHARE, outcomes.acceptedShare(window));
@@ -54,6 +58,8 @@ public record PeriodFigures(Period period, Map<Column, Double> values) {
         values.put(Column.ADDED_P99_MS, added.percentileMs(99));
         values.put(
                 Column.ADDED_TO_NEW_P99_MS, outcomes.overhead(window, List.of()).percentileMs(99));
+        values.put(Column.ADDED_ONCE_TAKEN_P50_MS, onceTaken.percentileMs(50));
+        values.put(Column.ADDED_ONCE_TAKEN_P99_MS, onceTaken.percentileMs(99));
         values.put(Column.COMPLETION_P50_MS, completion.percentileMs(50));
         values.put(Column.COMPLETION_P99_MS, completion.percentileMs(99));
         return new PeriodFigures(period, values);

@@ -133,6 +133,8 @@ public record Scoring(
             case MAX_SUBMIT_P99_MS -> meter.submits().percentileMs(99);
             case MAX_READ_P99_MS -> meter.reads().percentileMs(99);
             case MAX_OVERHEAD_P99_MS -> overhead(meter.window()).percentileMs(99);
+            case MAX_ADDED_ONCE_TAKEN_P99_MS ->
+                outcomes.addedOnceTaken(meter.window()).percentileMs(99);
             case MIN_PAYOUT_GROUPS_ACCEPTED -> meter.payoutGroupsAcceptedShare();
         };
     }

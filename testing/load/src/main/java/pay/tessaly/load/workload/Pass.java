@@ -33,6 +33,7 @@ public record Pass(
         MAX_SUBMIT_P99_MS,
         MAX_READ_P99_MS,
         MAX_OVERHEAD_P99_MS,
+        MAX_ADDED_ONCE_TAKEN_P99_MS,
         MIN_PAYOUT_GROUPS_ACCEPTED;
 
         public String field() {
