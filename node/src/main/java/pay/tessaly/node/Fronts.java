@@ -24,7 +24,7 @@ public final class Fronts {
                     home,
                     front,
                     new Crossing(home, front, Runnable::run),
-                    new Crossing(front, home, new Bursts(home::schedule)));
+                    new Crossing(front, home, new Bursts(home::schedule, home::nowUs)));
         }
     }
 

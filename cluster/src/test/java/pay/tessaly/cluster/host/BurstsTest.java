@@ -10,7 +10,8 @@ import org.junit.jupiter.api.Test;
 
 class BurstsTest {
     private final ArrayDeque<Runnable> timers = new ArrayDeque<>();
-    private final Bursts bursts = new Bursts((_, task) -> timers.add(task));
+    private long nowUs;
+    private final Bursts bursts = new Bursts((_, task) -> timers.add(task), () -> nowUs);
     private final List<Integer> seen = new ArrayList<>();
 
     @Test
@@ -35,6 +36,20 @@ class BurstsTest {
             while (!timers.isEmpty()) {
                 timers.remove().run();
             }
+        }
+    }
+
+    @Test
+    void keepsUpWithASteadyFlowThroughLongTurns() {
+        int aTurn = 2 * Bursts.MOST_A_TURN;
+        for (int turn = 1; turn <= 20; turn++) {
+            IntStream.range(0, aTurn).forEach(number -> bursts.execute(() -> {
+                seen.add(number);
+                nowUs += 5;
+            }));
+            nowUs += 60_000;
+            timers.remove().run();
+            assertThat(seen.size()).isGreaterThanOrEqualTo(aTurn * (turn - 1));
         }
     }
 
