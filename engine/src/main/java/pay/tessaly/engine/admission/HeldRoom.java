@@ -12,11 +12,16 @@ final class HeldRoom {
     /** Longer than a reactor takes to report the calls that it has opened. */
     private static final long SWEEP_MS = 25;
 
-    private record Held(GatewayBudget gateway, Work work, int calls, long proposedMs) {}
+    private record Held(GatewayBudget gateway, Work work, int calls, long proposedMs) {
+        int furtherRefunds() {
+            return work == Work.REFUND ? calls - 1 : 0;
+        }
+    }
 
     private final Loop loop;
     private final Leader leader;
     private final ArrayDeque<Held> held = new ArrayDeque<>();
+    private int furtherRefunds;
 
     HeldRoom(Loop loop, Leader leader) {
         this.loop = loop;
@@ -28,6 +33,12 @@ final class HeldRoom {
             sweepLater();
         }
         held.add(new Held(gateway, work, calls, loop.nowMs()));
+        furtherRefunds += held.getLast().furtherRefunds();
+    }
+
+    /** How many refunds its commands will make beyond one each. */
+    int furtherRefunds() {
+        return furtherRefunds;
     }
 
     private void sweepLater() {
@@ -47,6 +58,7 @@ final class HeldRoom {
     private void releaseBefore(long committedMs) {
         while (!held.isEmpty() && held.element().proposedMs < committedMs) {
             Held done = held.remove();
+            furtherRefunds -= done.furtherRefunds();
             done.gateway.release(done.work, done.calls);
         }
     }

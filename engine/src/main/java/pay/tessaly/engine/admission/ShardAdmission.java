@@ -25,6 +25,12 @@ public final class ShardAdmission {
     /** After this long the work is no longer counted on, and is asked about again. */
     private static final long AHEAD_MS = 2000;
 
+    /**
+     * Nodes and batches count commands, and a full refund is one command that makes up to 50 sagas. So only this many more may await their
+     * commit, which bounds the turn that applies them, and slows a flood of them as soon as it slows the shard.
+     */
+    private static final int MOST_FURTHER_REFUNDS = 256;
+
     /** What else limits the work of one kind of shard. */
     @FunctionalInterface
     public interface Caps {
@@ -129,11 +135,17 @@ public final class ShardAdmission {
         return crowded != null ? refusal(crowded) : admit(gateway, Work.CAPTURE, legs, hold.mostBytes(), timeoutMs);
     }
 
-    public @Nullable Answer refunds(GatewayBudget gateway, int count) {
+    /** @param noteBytes of the request's texts, which each refund has */
+    public @Nullable Answer refunds(GatewayBudget gateway, int count, int noteBytes) {
         Answer loss = LostCommits.refusalIfProved(leader);
-        return loss != null
-                ? loss
-                : admit(gateway, Work.REFUND, count, count * OneStepSaga.USUAL_BYTES, GatewayBudget.FINAL_WITHIN_MS);
+        if (loss != null) {
+            return loss;
+        }
+        if (count > 1 && held.furtherRefunds() >= MOST_FURTHER_REFUNDS) {
+            return Answer.overloaded("too many full refunds are being saved");
+        }
+        int bytes = count * OneStepSaga.mostBytesWith(noteBytes);
+        return admit(gateway, Work.REFUND, count, bytes, GatewayBudget.FINAL_WITHIN_MS);
     }
 
     /** One that a client asks for. */
@@ -141,7 +153,7 @@ public final class ShardAdmission {
         Answer doubt = LostCommits.refusalIfPossible(leader);
         return doubt != null
                 ? doubt
-                : admit(gateway, Work.PAYOUT, 1, OneStepSaga.USUAL_BYTES, GatewayBudget.FINAL_WITHIN_MS);
+                : admit(gateway, Work.PAYOUT, 1, OneStepSaga.mostBytesWith(0), GatewayBudget.FINAL_WITHIN_MS);
     }
 
     public @Nullable Answer cancel(Checkout hold, GatewayBudget gateway) {

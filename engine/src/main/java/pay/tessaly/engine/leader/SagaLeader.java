@@ -157,7 +157,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
 
     private @Nullable Answer admitNewTransfer(String key) {
         return context.shard().kind().equals(ShardKinds.CHECKOUT)
-                ? admission.refunds(gatewayOf(Saga.ownerOf(key)).budget(), 1)
+                ? admission.refunds(gatewayOf(Saga.ownerOf(key)).budget(), 1, 0)
                 : admission.payout(context.gateways()
                         .of(GatewayNumber.BY_HASH, Saga.ownerOf(key))
                         .budget());

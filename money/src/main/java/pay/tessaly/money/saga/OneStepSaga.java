@@ -2,8 +2,8 @@ package pay.tessaly.money.saga;
 
 /** What a refund and a payout share: one gateway operation, and the times at which they began and ended. */
 public abstract class OneStepSaga implements Saga {
-    /** Its {@link #mostBytes} with short texts, for one that has yet to be made. */
-    public static final int USUAL_BYTES = 1000;
+    /** Its {@link #mostBytes} with short texts. */
+    private static final int USUAL_BYTES = 1000;
 
     /** Of its objects, its key and its place in the shard's map. */
     private static final int OBJECT_BYTES = 500;
@@ -20,6 +20,11 @@ public abstract class OneStepSaga implements Saga {
 
     protected OneStepSaga(long createdAtMs) {
         this.createdAtMs = createdAtMs;
+    }
+
+    /** The {@link #mostBytes} of one that has yet to be made, with a note of this size. */
+    public static int mostBytesWith(int noteBytes) {
+        return USUAL_BYTES + COPIES * noteBytes;
     }
 
     @Override
