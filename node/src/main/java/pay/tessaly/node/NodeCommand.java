@@ -197,7 +197,8 @@ public abstract class NodeCommand implements Callable<Integer> {
     }
 
     private static HttpClient client(EventLoop loop, URI url, Protocol protocol) {
-        var bursts = new Bursts((delayMs, task) -> loop.schedule(task, delayMs, TimeUnit.MILLISECONDS), () -> System.nanoTime() / 1000);
+        var bursts = new Bursts(
+                (delayMs, task) -> loop.schedule(task, delayMs, TimeUnit.MILLISECONDS), () -> System.nanoTime() / 1000);
         return new HttpClient(loop, url, null, protocol, task -> bursts.execute(() -> Fatal.runOrHalt(task)));
     }
 

@@ -43,10 +43,11 @@ class BurstsTest {
     void keepsUpWithASteadyFlowThroughLongTurns() {
         int aTurn = 2 * Bursts.MOST_A_TURN;
         for (int turn = 1; turn <= 20; turn++) {
-            IntStream.range(0, aTurn).forEach(number -> bursts.execute(() -> {
-                seen.add(number);
-                nowUs += 5;
-            }));
+            IntStream.range(0, aTurn)
+                    .forEach(number -> bursts.execute(() -> {
+                        seen.add(number);
+                        nowUs += 5;
+                    }));
             nowUs += 60_000;
             timers.remove().run();
             assertThat(seen.size()).isGreaterThanOrEqualTo(aTurn * (turn - 1));

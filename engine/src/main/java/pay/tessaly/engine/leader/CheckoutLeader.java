@@ -304,7 +304,8 @@ public final class CheckoutLeader extends SagaLeader {
         int legs = asked.seller().isEmpty() && orchestrator.find(asked.checkout()) instanceof Checkout checkout
                 ? checkout.order().legCount()
                 : 1;
-        return admission.refunds(gatewayOf(asked.checkout()).budget(), legs, asked.note().toBytes().length);
+        return admission.refunds(
+                gatewayOf(asked.checkout()).budget(), legs, asked.note().toBytes().length);
     }
 
     /** A hold asks nothing of the gateway until it is captured or canceled, so either is new work. */

@@ -17,17 +17,20 @@ class FullRefundFloodTest extends ShopWorld {
         shop.runJob(ORDERS, i -> new Shop.Call("PUT", "/v1/checkouts/big" + i + "?wait=9", Shop.order(0, LEGS, "")));
         // The gateway shows a pace, so that its slow start holds no refund back.
         shop.runJob(ORDERS / 3, FullRefundFloodTest::refund);
+        time.passMs(100);
 
-        List<Reply> burst = new ArrayList<>();
+        List<Integer> burst = new ArrayList<>();
         for (int i = ORDERS / 3; i < ORDERS; i++) {
-            world.client().call("PUT", refund(i).target(), "", burst::add);
+            world.client().call("PUT", refund(i).target(), "", reply -> burst.add(reply.status()));
         }
         Reply sale = world.client().await("PUT", "/v1/checkouts/small?wait=9", Shop.order(0, 1, ""));
         time.passUntil(() -> burst.size() == ORDERS - ORDERS / 3, 5000);
 
         assertThat(sale.text("status")).isEqualTo("completed");
-        assertThat(burst).filteredOn(Reply::isSuccess).hasSizeBetween(6, 20);
-        assertThat(burst).filteredOn(reply -> !reply.isSuccess()).allMatch(reply -> reply.status() == 429);
+        assertThat(burst)
+                .containsOnly(202, 429)
+                .filteredOn(status -> status == 202)
+                .hasSizeBetween(6, 20);
 
         shop.runJob(ORDERS, FullRefundFloodTest::refund);
         time.passMs(10_000);
