@@ -41,6 +41,7 @@ import pay.tessaly.cluster.host.Network;
 import pay.tessaly.cluster.host.ReactorRoles;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.Succession;
 import pay.tessaly.cluster.plan.SplitPlanner;
 import pay.tessaly.cluster.replica.Departure;
 import pay.tessaly.cluster.replica.ForcedStart;
@@ -267,7 +268,7 @@ public final class Node {
     }
 
     private int rank(Shard shard) {
-        return shard.succession().indexOf(shard.replicaIdOf(self.name()));
+        return Succession.of(view.placement(), shard.id()).indexOf(shard.replicaIdOf(self.name()));
     }
 
     private void send(int reactor, String address, byte[] packet) {

@@ -131,8 +131,8 @@ public record Shard(
         return move != null && move.to.equals(node);
     }
 
-    /** The replicas in the order in which they should lead. It varies, so that a dead node's shards go to all its peers. */
-    public List<Integer> succession() {
+    /** The replica ids, in an order that varies from shard to shard. Elections go by the {@link Succession}. */
+    public List<Integer> preferredFirst() {
         // Three and five are prime, so any step visits every replica.
         int step = 1 + index / replicas() % (replicas() - 1);
         Integer[] order = new Integer[replicas()];

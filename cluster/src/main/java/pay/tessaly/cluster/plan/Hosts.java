@@ -58,6 +58,11 @@ final class Hosts {
         }
     }
 
+    void shift(String from, String to) {
+        count(from, -1);
+        count(to, 1);
+    }
+
     /** The node that should join these replicas: in the first of the leaders' zones that has none, or else in the zone that has fewest, and then the emptiest. */
     @Nullable
     Member best(List<Member> peers, Predicate<Member> allowed) {

@@ -62,8 +62,11 @@ public final class Layout {
         return List.copyOf(Leaders.balance(
                 shards,
                 members.size(),
-                (shard, replicaId) -> new Leaders.Place(
-                        requireNonNull(members.get(shard.node(replicaId))), Leaders.Place.ANY_REACTOR),
+                (shard, replicaId) -> new Leaders.Candidate(
+                        new Leaders.Place(
+                                requireNonNull(members.get(shard.node(replicaId))), Leaders.Place.ANY_REACTOR),
+                        false,
+                        true),
                 (_, _) -> true));
     }
 }

@@ -47,10 +47,13 @@ final class Leaders {
         }
     }
 
+    /** One replica, as its node last described it. */
+    record Candidate(Place place, boolean isLeading, boolean isCurrent) {}
+
     private record Pass(Place from, int shard, int toReplicaId) {}
 
     private final List<Shard> shards;
-    private final List<List<Place>> places;
+    private final List<List<Candidate>> candidates;
     private final BiPredicate<Shard, Member> mayLead;
     private final Map<Place, Integer> burdens;
     private final Tally byNode = new Tally();
@@ -59,16 +62,16 @@ final class Leaders {
     /** @param shards all of one kind, in the order of their indexes */
     private Leaders(
             List<Shard> shards,
-            BiFunction<Shard, Integer, Place> placeOf,
+            BiFunction<Shard, Integer, Candidate> candidateOf,
             BiPredicate<Shard, Member> mayLead,
             Map<Place, Integer> burdens) {
         this.burdens = burdens;
         burdens.forEach((place, weight) -> byNode.add(place.node.name(), weight));
         this.shards = new ArrayList<>(shards);
         this.mayLead = mayLead;
-        places = shards.stream()
+        candidates = shards.stream()
                 .map(shard -> IntStream.range(0, shard.replicas())
-                        .mapToObj(replicaId -> placeOf.apply(shard, replicaId))
+                        .mapToObj(replicaId -> candidateOf.apply(shard, replicaId))
                         .toList())
                 .toList();
     }
@@ -77,7 +80,7 @@ final class Leaders {
     static List<Shard> balance(
             List<Shard> shards,
             int nodes,
-            BiFunction<Shard, Integer, Place> placeOf,
+            BiFunction<Shard, Integer, Candidate> candidateOf,
             BiPredicate<Shard, Member> mayLead) {
         LeaderWeights weights = new LeaderWeights(shards, nodes);
         List<List<Shard>> kinds = new ArrayList<>(shards.stream()
@@ -87,10 +90,11 @@ final class Leaders {
         List<Shard> balanced = new ArrayList<>(shards);
         Map<Place, Integer> burdens = new HashMap<>();
         for (List<Shard> kind : kinds) {
-            for (Shard shard : balanceKind(new Leaders(kind, placeOf, mayLead, burdens))) {
+            for (Shard shard : balanceKind(new Leaders(kind, candidateOf, mayLead, burdens))) {
                 balanced.set(shard.id(), shard);
                 if (weights.of(shard.kind()) > 0) {
-                    burdens.merge(placeOf.apply(shard, shard.preferred()), weights.of(shard.kind()), Integer::sum);
+                    burdens.merge(
+                            candidateOf.apply(shard, shard.preferred()).place, weights.of(shard.kind()), Integer::sum);
                 }
             }
         }
@@ -108,13 +112,15 @@ final class Leaders {
         return leaders.shards;
     }
 
+    /** One that has been elected meanwhile stays, unless that is uneven. */
     private void replaceIfUnfit(Shard shard) {
         if (!isFit(shard, shard.preferred())) {
-            shard.succession().stream()
+            shard.preferredFirst().stream()
                     .filter(replicaId -> isFit(shard, replicaId))
-                    .min(Comparator.comparingDouble(replicaId -> costOfOneMore(at(shard, replicaId))))
+                    .min(Comparator.<Integer, Boolean>comparing(replicaId -> !candidate(shard, replicaId).isLeading)
+                            .thenComparingDouble(replicaId -> costOfOneMore(at(shard, replicaId))))
                     // With every assignment on a draining node, a move must still be able to get past the leader.
-                    .or(() -> shard.succession().stream()
+                    .or(() -> shard.preferredFirst().stream()
                             .filter(replicaId -> !isMoving(shard, replicaId))
                             .findFirst())
                     .ifPresent(replicaId -> prefer(shard.index(), replicaId));
@@ -123,7 +129,8 @@ final class Leaders {
 
     /**
      * A search that fails rules out all that it reached, since the reactors after it are no fuller. A silent node's reactors
-     * aren't known, so it keeps its shards for when it returns, and gets no more.
+     * aren't known, so it keeps its shards for when it returns. A replica that is behind gets none: a chain that ended there would
+     * leave its last leader with one too many until it had caught up.
      */
     private boolean relieveTheFullest() {
         List<Place> fullestFirst = new ArrayList<>(led.keySet());
@@ -144,10 +151,10 @@ final class Leaders {
             Place from = next.remove();
             for (int index : ledAt(from)) {
                 Shard shard = shards.get(index);
-                for (int replicaId : shard.succession()) {
+                for (int replicaId : shard.preferredFirst()) {
                     Place to = at(shard, replicaId);
                     if (to.equals(full)
-                            || to.reactor == Place.UNKNOWN_REACTOR
+                            || !candidate(shard, replicaId).isCurrent
                             || ruledOut.contains(to)
                             || !isFit(shard, replicaId)
                             || reachedBy.putIfAbsent(to, new Pass(from, index, replicaId)) != null) {
@@ -210,6 +217,10 @@ final class Leaders {
     }
 
     private Place at(Shard shard, int replicaId) {
-        return places.get(shard.index()).get(replicaId);
+        return candidate(shard, replicaId).place;
+    }
+
+    private Candidate candidate(Shard shard, int replicaId) {
+        return candidates.get(shard.index()).get(replicaId);
     }
 }

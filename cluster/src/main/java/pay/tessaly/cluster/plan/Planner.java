@@ -53,9 +53,9 @@ public final class Planner {
     }
 
     private List<Shard> plan() {
-        for (Shard shard : placement.shards()) {
-            shards.add(moves.advance(shard, node -> mayTake(member(node), shard.kind())));
-        }
+        shards.addAll(placement.shards());
+        callOffNeedlessMoves();
+        shards.replaceAll(shard -> moves.advance(shard, node -> mayTake(member(node), shard.kind())));
         shards.stream().filter(shard -> shard.move() != null).forEach(shard -> countMove(shard, 1));
         placement.kinds().forEach(kind -> hostsByKind.put(kind, hosts(kind)));
         for (Reason reason : Reason.values()) {
@@ -66,8 +66,40 @@ public final class Planner {
         return Leaders.balance(
                 shards,
                 placement.members().size(),
-                this::place,
+                this::candidate,
                 (shard, node) -> mayLead(shard, node) && !yieldsToZone(shard, node));
+    }
+
+    /** A move that is no longer a gain, as when the lost node has returned, ends before its switch. Each that ends may show another. */
+    private void callOffNeedlessMoves() {
+        placement.kinds().forEach(kind -> hostsByKind.put(kind, hosts(kind)));
+        List<Shard> before;
+        do {
+            before = List.copyOf(shards);
+            shards.replaceAll(this::callOffIfNeedless);
+        } while (!shards.equals(before));
+    }
+
+    private Shard callOffIfNeedless(Shard shard) {
+        Shard.Move move = shard.move();
+        if (move == null || !move.from().equals(shard.node(move.replicaId()))) {
+            return shard;
+        }
+        Member from = member(move.from());
+        if (!mayTake(from, shard.kind()) || health.isImpaired(from.name())) {
+            return shard;
+        }
+        Hosts hosts = requireNonNull(hostsByKind.get(shard.kind()));
+        hosts.shift(move.to(), move.from());
+        if (hosts.improves(from, member(move.to()), peersOf(shard, move.replicaId()))) {
+            hosts.shift(move.from(), move.to());
+            return shard;
+        }
+        return shard.moving(null);
+    }
+
+    private List<Member> peersOf(Shard shard, int replicaId) {
+        return shard.peers(replicaId).mapToObj(peer -> member(shard.node(peer))).toList();
     }
 
     /** A node leads a shard only while none of its replicas in a more wanted zone can. */
@@ -76,7 +108,7 @@ public final class Planner {
             return false;
         }
         Shard.Move move = shard.move();
-        return shard.succession().stream()
+        return shard.preferredFirst().stream()
                 .filter(replicaId -> move == null || move.replicaId() != replicaId)
                 .map(replicaId -> member(shard.node(replicaId)))
                 .anyMatch(other -> preferenceFor(other) > preferenceFor(node) && mayLead(shard, other));
@@ -95,10 +127,15 @@ public final class Planner {
                         || shard.assignments().stream().noneMatch(assignment -> health.isImpaired(assignment.node())));
     }
 
-    private Leaders.Place place(Shard shard, int replicaId) {
+    private Leaders.Candidate candidate(Shard shard, int replicaId) {
         ReplicaStatus status = health.replica(shard.node(replicaId), shard.id());
-        return new Leaders.Place(
-                member(shard.node(replicaId)), status == null ? Leaders.Place.UNKNOWN_REACTOR : status.reactor());
+        Member node = member(shard.node(replicaId));
+        return status == null
+                ? new Leaders.Candidate(new Leaders.Place(node, Leaders.Place.UNKNOWN_REACTOR), false, false)
+                : new Leaders.Candidate(
+                        new Leaders.Place(node, status.reactor()),
+                        status.leading(),
+                        status.state() == ReplicaStatus.State.CURRENT);
     }
 
     private Hosts hosts(String kind) {
@@ -112,7 +149,7 @@ public final class Planner {
     private void consider(Shard shard, Reason reason) {
         Hosts hosts = requireNonNull(hostsByKind.get(shard.kind()));
         List<Integer> fullestFirst = new ArrayList<>();
-        for (int replicaId : shard.succession().reversed()) {
+        for (int replicaId : shard.preferredFirst().reversed()) {
             if (reasonToLeave(member(shard.node(replicaId)), shard) == reason) {
                 fullestFirst.add(replicaId);
             }
@@ -127,9 +164,7 @@ public final class Planner {
 
     private boolean tryToMove(Shard shard, int replicaId, Reason reason, Hosts hosts) {
         Member from = member(shard.node(replicaId));
-        List<Member> peers = shard.peers(replicaId)
-                .mapToObj(peer -> member(shard.node(peer)))
-                .toList();
+        List<Member> peers = peersOf(shard, replicaId);
         if (reason == Reason.BALANCE && !(health.of(from.name()).isAlive() && hosts.mayImproveOn(from, peers))) {
             return false;
         }
@@ -149,8 +184,7 @@ public final class Planner {
                 || (!forced && arriving.of(to.name()) >= MAX_MOVES_TO_NODE)) {
             return false;
         }
-        hosts.count(shard.destination(replicaId), -1);
-        hosts.count(to.name(), 1);
+        hosts.shift(shard.destination(replicaId), to.name());
         countMove(shard, -1);
         Shard next = forced ? force(shard, replicaId, to) : shard.moving(moveOf(shard, replicaId, to));
         countMove(next, 1);

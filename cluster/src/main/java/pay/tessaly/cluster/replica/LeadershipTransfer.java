@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.Succession;
 import pay.tessaly.cluster.raft.Consensus;
 import pay.tessaly.cluster.statemachine.Reactor;
 
@@ -173,7 +174,7 @@ final class LeadershipTransfer {
 
     /** The healthy come first. */
     private Stream<Integer> keepingUp(Placement placement, Consensus group) {
-        return placement.shard(shardId).succession().stream()
+        return Succession.of(placement, shardId).stream()
                 .filter(other -> other != replicaId && group.hasAllBut(Consensus.MAX_LAG_ENTRIES, other))
                 .sorted(Comparator.comparing(other -> says(impairedUntilMs, other)));
     }

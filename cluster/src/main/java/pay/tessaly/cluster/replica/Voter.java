@@ -12,6 +12,7 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.ReplicaStatus.State;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.Succession;
 import pay.tessaly.cluster.raft.Consensus;
 import pay.tessaly.cluster.replica.PeerLink.Kind;
 import pay.tessaly.cluster.route.Answer;
@@ -486,7 +487,7 @@ final class Voter implements Consensus.Owner {
 
     @Override
     public List<Integer> succession() {
-        return shard().succession();
+        return Succession.of(reactor.view().placement(), shardId);
     }
 
     @Override

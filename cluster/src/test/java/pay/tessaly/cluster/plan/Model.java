@@ -35,6 +35,12 @@ final class Model implements Health {
     /** Their replicas wait for as long as a peer is down. */
     final Set<String> restarted = new HashSet<>();
 
+    /** Their replicas are catching up. */
+    final Set<String> behind = new HashSet<>();
+
+    /** By shard, the node that leads in place of the preferred one. */
+    final Map<Integer, String> elected = new HashMap<>();
+
     private final Map<String, Map<Integer, Integer>> reactors = new HashMap<>();
 
     Placement placement;
@@ -186,9 +192,11 @@ final class Model implements Health {
                 && shard.peers(replicaId).anyMatch(peer -> !of(shard.node(peer)).isAlive());
         return new ReplicaStatus(
                 id,
-                waits ? ReplicaStatus.State.WAITING_FOR_PEERS : ReplicaStatus.State.CURRENT,
+                waits
+                        ? ReplicaStatus.State.WAITING_FOR_PEERS
+                        : behind.contains(node) ? ReplicaStatus.State.CATCHING_UP : ReplicaStatus.State.CURRENT,
                 shard.assignments().get(replicaId).epoch(),
-                replicaId == shard.preferred(),
+                node.equals(elected.getOrDefault(id, shard.node(shard.preferred()))),
                 reactorOf(node, id),
                 0);
     }

@@ -6,16 +6,21 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.directory.Founding;
+import pay.tessaly.cluster.placement.ClusterLevel;
 import pay.tessaly.cluster.placement.FaultTolerance;
 import pay.tessaly.cluster.placement.LeaderZones;
 import pay.tessaly.cluster.placement.Member;
+import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.Succession;
 
 class PlannerTest {
     private static List<Member> nodes(int from, int to, int zones) {
@@ -138,6 +143,61 @@ class PlannerTest {
         model.presence.put("n1", Health.Presence.DEAD);
         model.settle();
         assertThat(model.placement.shards()).noneMatch(shard -> shard.involves("n1"));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"3,1,6", "6,1,12", "6,3,12", "6,3,24", "12,3,24", "9,3,36"})
+    void aDeadNodesShardsAreDealtEvenlyToItsPeers(int size, int zones, int shardsOfEach) {
+        Model model = new Model(nodes(0, size, zones), shardsOfEach, shardsOfEach);
+        Placement placement = model.placement.at(ClusterLevel.at(FeatureLevel.V0_8));
+
+        for (String kind : List.of("a", "b")) {
+            Map<List<String>, Long> inherited = placement.shards(kind).stream()
+                    .collect(Collectors.groupingBy(
+                            shard -> Succession.of(placement, shard.id()).stream()
+                                    .limit(2)
+                                    .map(shard::node)
+                                    .toList(),
+                            Collectors.counting()));
+            assertThat(inherited.values()).containsOnly((long) shardsOfEach / size / 2);
+        }
+    }
+
+    @Test
+    void thoseElectedInADeadNodesPlaceStay() {
+        Model model = new Model(nodes(0, 3, 1), 6, 6);
+        model.presence.put("n0", Health.Presence.DEAD);
+        List<Shard> orphans = model.placement.shards("a").stream()
+                .filter(shard -> shard.node(shard.preferred()).equals("n0"))
+                .toList();
+
+        for (List<String> heirs : List.of(List.of("n1", "n2"), List.of("n2", "n1"))) {
+            IntStream.range(0, 2)
+                    .forEach(each -> model.elected.put(orphans.get(each).id(), heirs.get(each)));
+            List<Shard> planned = Planner.plan(model.placement, model);
+            assertThat(orphans.stream()
+                            .map(orphan -> planned.get(orphan.id()))
+                            .map(shard -> shard.node(shard.preferred())))
+                    .isEqualTo(heirs);
+        }
+    }
+
+    @Test
+    void aNodeThatReturnsKeepsWhatWasStillBeingRebuiltAndLeadsOnlyOnceItHasCaughtUp() {
+        Model model = new Model(nodes(0, 6, 1), 12, 12);
+        model.presence.put("n5", Health.Presence.DEAD);
+        model.step();
+        assertThat(model.placement.shards()).anyMatch(shard -> shard.move() != null);
+
+        model.presence.remove("n5");
+        model.behind.add("n5");
+        model.settle();
+        assertThat(model.switches).isZero();
+        assertThat(model.leaders("a")).doesNotContainKey("n5");
+
+        model.behind.clear();
+        model.settle();
+        assertThat(model.leaders("a").values()).hasSize(6).containsOnly(2L);
     }
 
     @ParameterizedTest

@@ -38,7 +38,7 @@ class FrozenHeirTest {
         time.passMs(2000);
         Shard shard = world.placement().orElseThrow().shard(1);
         Machine leader = world.machine(shard.node(shard.preferred()));
-        Machine heir = world.machine(shard.node(shard.succession().get(1)));
+        Machine heir = world.succession(shard).get(1);
         leader.node().leave();
         world.wires().add(new Wires.Trouble(Set.of(leader), Set.of(heir), 0, 20, false));
         for (int waitedMs = 0; leader.inspect(1).leasedForNewWork(); waitedMs++) {

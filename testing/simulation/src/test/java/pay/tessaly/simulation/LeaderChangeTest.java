@@ -173,7 +173,7 @@ class LeaderChangeTest {
 
     private Machine heir() {
         var shard = world.placement().orElseThrow().shard(SHARD);
-        return world.machine(shard.node(shard.succession().get(1)));
+        return world.succession(shard).get(1);
     }
 
     private long writeMs(Machine asked) {

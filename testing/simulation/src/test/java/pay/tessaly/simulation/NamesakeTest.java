@@ -114,9 +114,7 @@ class NamesakeTest {
         time.passUntil(world::areLeadersInPlace, 30_000);
         time.passMs(10_000);
         Shard shard = world.placement().orElseThrow().shard(1);
-        List<Machine> inOrder = shard.succession().stream()
-                .map(each -> world.machine(shard.node(each)))
-                .toList();
+        List<Machine> inOrder = world.succession(shard);
         Machine clone = world.addNamesake(inOrder.get(1), false);
         clone.replaceDisk(inOrder.get(1).disk().copy());
         Set<Machine> serving = Set.copyOf(inOrder.subList(0, 2));

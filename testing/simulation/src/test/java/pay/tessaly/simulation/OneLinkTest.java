@@ -81,8 +81,8 @@ class OneLinkTest {
     void aLeaderThatReachesOnlyItsFollowersLeavesItsShardWithTheHealthyOne(int shardId, boolean ailsFirst) {
         Shard shard = settle(shardId);
         Machine leader = world.machine(shard.node(shard.preferred()));
-        Machine ailing = world.machine(shard.node(shard.succession().get(1)));
-        Machine healthy = world.machine(shard.node(shard.succession().get(2)));
+        Machine ailing = world.succession(shard).get(1);
+        Machine healthy = world.succession(shard).get(2);
         ailing.disk().setNearlyFull(ailsFirst);
         time.passMs(8000);
         long term = termOf(shard);
@@ -99,9 +99,7 @@ class OneLinkTest {
     @Test
     void twoImpairedFollowersDoNotPassAShardBackAndForth() {
         Shard shard = settle(1);
-        shard.succession().stream()
-                .skip(1)
-                .forEach(each -> world.machine(shard.node(each)).disk().setNearlyFull(true));
+        world.succession(shard).stream().skip(1).forEach(each -> each.disk().setNearlyFull(true));
         time.passMs(8000);
         long term = termOf(shard);
         leaveOneLink(shard);

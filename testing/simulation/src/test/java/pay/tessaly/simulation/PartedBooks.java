@@ -82,10 +82,7 @@ final class PartedBooks {
     /** The ledger's preferred leader comes first. */
     List<Machine> ledgerHosts() {
         Shard ledger = shard(ShardKinds.LEDGER);
-        return ledger.succession().stream()
-                .map(ledger::node)
-                .map(world::machine)
-                .toList();
+        return world.succession(ledger);
     }
 
     void sell(String seller, boolean isDeferred) {

@@ -82,7 +82,7 @@ class StateCopiesTest {
         time.passUntil(small::areLeadersInPlace, 30_000);
         Shard shard = small.placement().orElseThrow().shard(1);
         Machine leader = small.machine(shard.node(shard.preferred()));
-        Machine behind = small.machine(shard.node(shard.succession().get(1)));
+        Machine behind = small.succession(shard).get(1);
         Runnable heal = small.wires().add(new Wires.Trouble(Set.of(leader), Set.of(behind), 1, 0, false));
         for (int number = 0; number < 50; number++) {
             small.client().call(leader, "PUT", "/v1/checkouts/c" + number, Probe.CHECKOUT, _ -> {});

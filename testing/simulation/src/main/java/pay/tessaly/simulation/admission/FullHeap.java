@@ -146,7 +146,7 @@ public final class FullHeap implements Scenario {
 
     private Machine restartWithSmallHeap() {
         Shard shard = checkoutShard();
-        Machine small = world.machine(shard.node(shard.succession().getLast()));
+        Machine small = world.succession(shard).getLast();
         small.kill();
         world.setHeapBytes(small.name(), SMALL_HEAP_BYTES);
         small.start();

@@ -22,6 +22,7 @@ import pay.tessaly.cluster.host.ObjectStore;
 import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
+import pay.tessaly.cluster.placement.Succession;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -215,6 +216,13 @@ public final class World {
     public boolean areLeadersInPlace() {
         return placement().orElseThrow().shards().stream()
                 .allMatch(shard -> machine(shard.node(shard.preferred())).leads(shard.id()));
+    }
+
+    /** The hosts of a shard, in the order in which they stand for election. */
+    public List<Machine> succession(Shard shard) {
+        return Succession.of(placement().orElseThrow(), shard.id()).stream()
+                .map(replicaId -> machine(shard.node(replicaId)))
+                .toList();
     }
 
     public Machine machine(String name) {
