@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.cluster.placement.Shard;
@@ -13,7 +12,6 @@ import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
-import pay.tessaly.simulation.world.Wires;
 import pay.tessaly.simulation.world.World;
 
 /** How long a write waits when a node stalls just as a shard is handed to it. */
@@ -40,7 +38,7 @@ class FrozenHeirTest {
         Machine leader = world.machine(shard.node(shard.preferred()));
         Machine heir = world.succession(shard).get(1);
         leader.node().leave();
-        world.wires().add(new Wires.Trouble(Set.of(leader), Set.of(heir), 0, 20, false));
+        world.wires().setDistance((from, to) -> from == leader && to == heir ? 20 : 0);
         for (int waitedMs = 0; leader.inspect(1).leasedForNewWork(); waitedMs++) {
             assertThat(waitedMs).isLessThan(1000);
             time.passMs(1);

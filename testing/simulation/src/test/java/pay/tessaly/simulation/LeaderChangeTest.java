@@ -62,7 +62,7 @@ class LeaderChangeTest {
         Machine leader = leader();
         Machine heir = heir();
         leader.node().leave();
-        world.wires().add(new Wires.Trouble(Set.of(leader), Set.of(heir), 0, 20, false));
+        world.wires().setDistance((from, to) -> from == leader && to == heir ? 20 : 0);
         for (int waitedMs = 0; leader.inspect(SHARD).leasedForNewWork(); waitedMs++) {
             assertThat(waitedMs).isLessThan(1000);
             time.passMs(1);

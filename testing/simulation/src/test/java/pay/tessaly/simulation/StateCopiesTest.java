@@ -52,7 +52,7 @@ class StateCopiesTest {
         Machine spare = world.addMachine();
         spare.start();
         int assigned = 1;
-        Set<Integer> stalled = stallCopiesOf(spare, shard -> isAssigned(spare, assigned) && shard != assigned);
+        Set<Integer> stalled = stallCopiesOf(spare, shard -> isAssigned(spare, assigned) && !isAssigned(spare, shard));
         time.passMs(3000);
         world.client().await("PUT", "/v1/cluster/nodes/n0/drain", "");
         assertThat(time.passUntil(() -> stalled.size() >= 3, 60_000))
