@@ -74,7 +74,8 @@ final class Http2ClientConnection extends Http2Session<Call> implements ClientCo
 
     @Override
     public StreamForecast.Streams streams() {
-        return new StreamForecast.Streams(openCalls(), draining ? 0 : Math.max(0, streamsMax - openCalls()));
+        int allowed = draining ? 0 : streamsMax;
+        return new StreamForecast.Streams(openCalls(), Math.max(0, allowed - openCalls()), allowed);
     }
 
     private int openCalls() {

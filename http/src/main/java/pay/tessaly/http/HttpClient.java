@@ -50,7 +50,7 @@ public final class HttpClient implements AutoCloseable {
     private static final long LOG_EVERY_NS = TimeUnit.SECONDS.toNanos(30);
     private static final Duration GREATEST_AGE = Duration.ofSeconds(30);
 
-    /** An old HTTP/2 connection serves until its successor does. If none can be made, the next try is this much later. */
+    /** An old HTTP/2 connection serves until its own successor does. If none can be made, the next try is this much later. */
     private static final long RENEW_EVERY_NS = TimeUnit.SECONDS.toNanos(1);
 
     private final EventLoop loop;
@@ -71,7 +71,6 @@ public final class HttpClient implements AutoCloseable {
     private long redialAtNs = System.nanoTime();
     private long logAtNs = redialAtNs;
     private long sentAtNs = redialAtNs;
-    private long renewAtNs = redialAtNs;
     private long greatestAgeNs = GREATEST_AGE.toNanos();
     private boolean unreachable;
     private boolean sweepScheduled;
@@ -84,16 +83,20 @@ public final class HttpClient implements AutoCloseable {
         final ClientConnection connection;
         final long connectedNs = System.nanoTime();
         private long oldAtNs;
+        private long renewAtNs = connectedNs;
+        /** The one that it retires once it has heard the server. */
+        private @Nullable Pooled predecessor;
+
+        private boolean awaitsSuccessor;
         private boolean wasHeard;
         private boolean isRetired;
 
-        Pooled(Channel channel, InetAddress address, boolean http2) {
+        Pooled(Channel channel, InetAddress address, boolean http2, @Nullable Pooled predecessor) {
             this.http2 = http2;
             this.address = address;
-            // A burst opens thousands for HTTP/1.1, whose handshakes shouldn't all come again at one moment.
-            oldAtNs = connectedNs
-                    + greatestAgeNs
-                    - (http2 ? 0 : ThreadLocalRandom.current().nextLong(greatestAgeNs / 3));
+            this.predecessor = predecessor;
+            // A burst opens many, whose handshakes shouldn't all come again at one moment.
+            oldAtNs = connectedNs + greatestAgeNs - ThreadLocalRandom.current().nextLong(greatestAgeNs / 3);
             connection = http2
                     ? new Http2ClientConnection(channel, dialer.origin(), usesHuffman, guard, this)
                     : new Http1ClientConnection(channel, dialer.origin(), purpose, this);
@@ -105,8 +108,9 @@ public final class HttpClient implements AutoCloseable {
             if (!wasHeard && connection.hasHeardServer()) {
                 wasHeard = true;
                 version.heard(http2, connectedNs);
-                if (http2) {
-                    retireIf(other -> other.isOld(connectedNs));
+                if (predecessor != null) {
+                    retire(predecessor);
+                    predecessor = null;
                 }
             }
             if (wasHeard && isSurplus(this)) {
@@ -292,7 +296,7 @@ public final class HttpClient implements AutoCloseable {
         for (Pooled pooled : pool) {
             StreamForecast.Streams streams = pooled.connection.streams();
             all = all.plus(streams);
-            widest = Math.max(widest, streams.open() + streams.free());
+            widest = Math.max(widest, streams.allowed());
         }
         growBy(Math.ceilDiv(forecast.shortfall(all), widest), nowNs);
     }
@@ -315,7 +319,7 @@ public final class HttpClient implements AutoCloseable {
                         .count()
                 : 0;
         while (dialing + opening < wanted && pool.size() + dialing < connectionsMax && takeTurnToDial()) {
-            dial();
+            dial(null);
         }
     }
 
@@ -338,10 +342,11 @@ public final class HttpClient implements AutoCloseable {
         return dialsInTurn++ < DIALS_A_TURN;
     }
 
-    private void dial() {
+    private void dial(@Nullable Pooled predecessor) {
         dialing++;
-        dialer.dial(this::onDialed, cause -> {
+        dialer.dial((channel, address) -> onDialed(channel, address, predecessor), cause -> {
             dialing--;
+            onNoSuccessor(predecessor);
             if (!(cause instanceof Dialer.NoFileLeft)) {
                 onUnreachable(cause.toString());
             }
@@ -374,26 +379,43 @@ public final class HttpClient implements AutoCloseable {
         pooled.connection.retire();
     }
 
-    /** All calls share an HTTP/2 connection, and would all wait for the handshake if it were retired first. An unused one needs no successor. */
+    /**
+     * Many calls share an HTTP/2 connection, and would all wait for the handshake if it were retired first. It needs no successor if it is
+     * unused, or if the others suffice, which is how the pool shrinks after a burst.
+     */
     private void renew(Pooled old, long nowNs) {
-        if (!old.http2 || !version.expectsHttp2()) {
+        if (!old.http2 || !version.expectsHttp2() || forecast.suffices(streamsBesides(old))) {
             retire(old);
-        } else if (dialing == 0
+        } else if (!old.awaitsSuccessor
                 && sentAtNs - old.oldAtNs >= 0
-                && nowNs - renewAtNs >= 0
-                && pool.stream().noneMatch(pooled -> pooled.http2 && pooled.connection.isOpening())) {
-            renewAtNs = nowNs + RENEW_EVERY_NS;
-            dial();
+                && nowNs - old.renewAtNs >= 0
+                && takeTurnToDial()) {
+            old.awaitsSuccessor = true;
+            dial(old);
         }
     }
 
-    private void onDialed(Channel channel, InetAddress address) {
+    private int streamsBesides(Pooled spared) {
+        return pool.stream()
+                .filter(pooled -> pooled != spared)
+                .mapToInt(pooled -> pooled.connection.streams().allowed())
+                .sum();
+    }
+
+    private static void onNoSuccessor(@Nullable Pooled old) {
+        if (old != null) {
+            old.awaitsSuccessor = false;
+            old.renewAtNs = System.nanoTime() + RENEW_EVERY_NS;
+        }
+    }
+
+    private void onDialed(Channel channel, InetAddress address, @Nullable Pooled predecessor) {
         dialing--;
         if (closed) {
             channel.close();
             return;
         }
-        var pooled = new Pooled(channel, address, version.speaksHttp2(channel));
+        var pooled = new Pooled(channel, address, version.speaksHttp2(channel), predecessor);
         pool.add(pooled);
         channel.pipeline().addLast(new ChannelInboundHandlerAdapter() {
             // This is never inside a send, and comes after the decoder has seen the close, which may end an answer.
@@ -409,6 +431,7 @@ public final class HttpClient implements AutoCloseable {
     private void onClosed(Pooled pooled) {
         pool.remove(pooled);
         roomy.remove(pooled);
+        onNoSuccessor(pooled.predecessor);
         if (pooled.connection.timedOut()) {
             addresses.passOver(pooled.address);
         }

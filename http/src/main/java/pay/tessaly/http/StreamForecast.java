@@ -8,24 +8,46 @@ final class StreamForecast {
     /** At a sweep every 50 ms, this is time for the handshakes with a server on another continent. */
     private static final int SWEEPS_AHEAD = 8;
 
-    /** @param free on connections that take more calls */
-    record Streams(int open, int free) {
-        static final Streams NONE = new Streams(0, 0);
+    /** The most calls that were open are remembered for one or two such spans. */
+    private static final int SWEEPS_IN_A_SPAN = 100;
+
+    /** The free and the allowed streams are those of connections that take more calls. */
+    record Streams(int open, int free, int allowed) {
+        static final Streams NONE = new Streams(0, 0, 0);
 
         Streams plus(Streams other) {
-            return new Streams(open + other.open, free + other.free);
+            return new Streams(open + other.open, free + other.free, allowed + other.allowed);
         }
     }
 
     private int lastOpen;
     private int lastRise;
+    private int sweepsInSpan;
+    private int mostInSpan;
+    private int mostInLastSpan;
 
     /** How many streams will be lacking, if any. Only a rise in two sweeps running counts, so that one batch of calls opens nothing. */
     int shortfall(Streams now) {
+        rememberMost(now.open);
         int rise = now.open - lastOpen;
         int steadyRise = Math.min(rise, lastRise);
         lastOpen = now.open;
         lastRise = rise;
         return steadyRise <= 0 ? 0 : Math.max(0, steadyRise * SWEEPS_AHEAD - now.free);
+    }
+
+    private void rememberMost(int open) {
+        if (++sweepsInSpan == SWEEPS_IN_A_SPAN) {
+            sweepsInSpan = 0;
+            mostInLastSpan = mostInSpan;
+            mostInSpan = 0;
+        }
+        mostInSpan = Math.max(mostInSpan, open);
+    }
+
+    /** Whether so many streams would have carried the recent calls, with an eighth to spare. */
+    boolean suffices(int streams) {
+        int most = Math.max(mostInSpan, mostInLastSpan);
+        return streams > most + most / 8;
     }
 }

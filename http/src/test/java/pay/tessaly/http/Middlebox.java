@@ -22,6 +22,7 @@ final class Middlebox implements AutoCloseable {
     private final int target;
     private final @Nullable Integer connectStatus;
     private volatile int forgotten;
+    private volatile int lastServed = Integer.MAX_VALUE;
 
     /** @param connectStatus what it answers as a proxy, or null if it is none */
     Middlebox(int target, @Nullable Integer connectStatus) throws IOException {
@@ -49,6 +50,11 @@ final class Middlebox implements AutoCloseable {
         forgotten = accepted.get();
     }
 
+    /** Any more connections are accepted, but nothing passes, as if their handshakes took for ever. */
+    void serveOnly(int connections) {
+        lastServed = connections;
+    }
+
     private void serve(Socket near, int number) {
         try (near;
                 Socket far = new Socket(InetAddress.getLoopbackAddress(), target)) {
@@ -69,7 +75,7 @@ final class Middlebox implements AutoCloseable {
         byte[] bytes = new byte[4096];
         try (to) {
             for (int count; (count = from.getInputStream().read(bytes)) >= 0; ) {
-                to.getOutputStream().write(bytes, 0, number > forgotten ? count : 0);
+                to.getOutputStream().write(bytes, 0, number > forgotten && number <= lastServed ? count : 0);
             }
         } catch (IOException _) {
             // Either end has gone.

@@ -7,6 +7,7 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -55,6 +56,36 @@ class MovedServerTest {
             while (nat.closed.get() < 2) {
                 assertThat(get(fixture, client, "/slow", PATIENCE_MS).join().status())
                         .isEqualTo(200);
+            }
+        }
+    }
+
+    @Test
+    void oneSuccessorRetiresOneConnection() throws Exception {
+        try (var fixture = new Fixture();
+                var nat = new Middlebox(fixture.server.port(), null)) {
+            HttpClient client = through(nat, fixture, Protocol.HTTP_2);
+            client.setGreatestAge(Duration.ofSeconds(2));
+            int calls = 5 * Http2Session.STREAMS_MAX / 2;
+            nat.serveOnly(4);
+            Runnable fillThree = () -> IntStream.range(0, calls)
+                    .forEach(_ -> client.send(Request.get("/hold", Headers.NONE), PATIENCE_MS, _ -> {}));
+            fixture.clientLoop.execute(fillThree);
+            Thread.sleep(2500);
+            assertThat(nat.accepted).hasValue(3);
+
+            // All three are old by now. Only one of them will get a successor that works.
+            while (nat.accepted.get() < 4) {
+                get(fixture, client, "/", PATIENCE_MS).join();
+            }
+            fixture.releaseHeld();
+            while (nat.closed.get() == 0) {
+                Thread.sleep(10);
+            }
+            int before = fixture.handled.get();
+            fixture.clientLoop.execute(fillThree);
+            while (fixture.handled.get() < before + calls) {
+                Thread.sleep(10);
             }
         }
     }

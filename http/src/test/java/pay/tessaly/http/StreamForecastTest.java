@@ -13,7 +13,7 @@ class StreamForecastTest {
 
     private int[] shortfalls(int... open) {
         return IntStream.of(open)
-                .map(calls -> forecast.shortfall(new StreamForecast.Streams(calls, 1000 - calls)))
+                .map(calls -> forecast.shortfall(new StreamForecast.Streams(calls, 1000 - calls, 1000)))
                 .toArray();
     }
 
@@ -25,6 +25,16 @@ class StreamForecastTest {
     @Test
     void oneBatchOrASteadyLoadNeedsNoMore() {
         assertThat(shortfalls(0, 900, 900, 910, 890, 905)).containsOnly(0);
+    }
+
+    @Test
+    void aBurstKeepsItsStreamsOnlyWhileItIsRecent() {
+        shortfalls(800, 100);
+        assertThat(forecast.suffices(850)).isFalse();
+        assertThat(forecast.suffices(1000)).isTrue();
+
+        shortfalls(IntStream.generate(() -> 100).limit(200).toArray());
+        assertThat(forecast.suffices(200)).isTrue();
     }
 
     @Test
