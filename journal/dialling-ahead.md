@@ -14,4 +14,4 @@ A throwaway benchmark raised one client's rate from 200 to 8,000 calls a second 
 | Project the calls on connections that take more | None | 27; 25; 25. Each replacement looked like a burst |
 | **Project the calls on all connections** | **None** | 20; 19; 22 |
 
-**A wrong guess.** We expected the replacement of old connections to stall calls too. It made at most 0.3% late, with or without the change.
+**A wrong guess.** We expected the replacement of old connections to stall calls too. It made at most 0.3% late, with or without the change. With 100 streams on a connection [it did stall them](bugs/renewal-stalls-gateway-calls.md), and a twelfth of the streams is now kept spare.

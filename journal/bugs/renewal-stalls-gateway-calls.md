@@ -10,8 +10,11 @@ so 1,500 open calls were left with 100 streams, and the pool had to grow again w
 **Fix.** Each connection is dialled for a named predecessor, and retires only that one. An old connection goes without a successor only if the others would have carried the last five to ten seconds' calls with an eighth to spare.
 That is how the pool still shrinks after a burst. HTTP/2 connections now also grow old at a random time between 20 and 30 s, as those of HTTP/1.1 did, so their handshakes are spread.
 
+That alone passed one run and failed the next, on crowded CPUs. Sixteen connections held 1,500 calls with little to spare, and calls that waited were reckoned at 1,000 to a connection, so a renewal's dial passed for all the growth that they needed.
+A client now keeps a twelfth of its streams spare, and reckons by what the server allows. That also replaces a busy connection as soon as the server asks to close it.
+
 **The other pools.** Webhooks and Stripe's connector use the same client. An HTTP/1.1 connection, the store's included, carries one call, and is replaced by itself. Connections between nodes, and those of the Java client, have no greatest age.
 
-**Cost.** A connection lasts 25 s on average, where it lasted 30. After a burst the spare connections stay for up to 10 s longer.
+**Cost.** A connection lasts 25 s on average, where it lasted 30. A busy node has about a twelfth more of them, and after a burst the spare ones stay for up to 10 s longer.
 
-**Tests.** `MovedServerTest.oneSuccessorRetiresOneConnection`, and `StreamForecastTest` for the shrinking.
+**Tests.** `MovedServerTest.oneSuccessorRetiresOneConnection`, and `StreamForecastTest` for the spare streams and the shrinking.

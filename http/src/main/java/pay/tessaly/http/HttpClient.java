@@ -66,6 +66,9 @@ public final class HttpClient implements AutoCloseable {
     private final ArrayDeque<Waiting> waiting = new ArrayDeque<>();
     private final StreamForecast forecast = new StreamForecast();
     private @Nullable ClientConnection current;
+    /** What the server allowed on its latest HTTP/2 connection. */
+    private int streamsOfOne = Http2Session.STREAMS_MAX;
+
     private int dialing;
     private int dialsInTurn;
     private long redialAtNs = System.nanoTime();
@@ -108,6 +111,9 @@ public final class HttpClient implements AutoCloseable {
             if (!wasHeard && connection.hasHeardServer()) {
                 wasHeard = true;
                 version.heard(http2, connectedNs);
+                if (http2) {
+                    streamsOfOne = Math.max(1, connection.streams().allowed());
+                }
                 if (predecessor != null) {
                     retire(predecessor);
                     predecessor = null;
@@ -234,7 +240,7 @@ public final class HttpClient implements AutoCloseable {
                     Math.min(call.deadlineNs, decidedNs + TimeUnit.MILLISECONDS.toNanos(purpose.unwrittenMsMax));
             waiting.add(new Waiting(request, call, writeByNs));
             // Growing goes through the pool, and the sweep sees to whatever this leaves.
-            if (!version.expectsHttp2() || waiting.size() % Http2Session.STREAMS_MAX == 1) {
+            if (!version.expectsHttp2() || waiting.size() % streamsOfOne == 1) {
                 grow(nowNs);
             }
             scheduleSweep();
@@ -286,19 +292,16 @@ public final class HttpClient implements AutoCloseable {
     }
 
     private void grow(long nowNs) {
-        int callsPerConnection = version.expectsHttp2() ? Http2Session.STREAMS_MAX : 1;
+        int callsPerConnection = version.expectsHttp2() ? streamsOfOne : 1;
         growBy(Math.ceilDiv(waiting.size(), callsPerConnection), nowNs);
     }
 
     private void growAhead(long nowNs) {
         StreamForecast.Streams all = StreamForecast.Streams.NONE;
-        int widest = 1;
         for (Pooled pooled : pool) {
-            StreamForecast.Streams streams = pooled.connection.streams();
-            all = all.plus(streams);
-            widest = Math.max(widest, streams.allowed());
+            all = all.plus(pooled.connection.streams());
         }
-        growBy(Math.ceilDiv(forecast.shortfall(all), widest), nowNs);
+        growBy(Math.ceilDiv(forecast.shortfall(all), streamsOfOne), nowNs);
     }
 
     /** Those that are being opened count towards the number. */

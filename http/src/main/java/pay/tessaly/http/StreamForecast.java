@@ -26,14 +26,17 @@ final class StreamForecast {
     private int mostInSpan;
     private int mostInLastSpan;
 
-    /** How many streams will be lacking, if any. Only a rise in two sweeps running counts, so that one batch of calls opens nothing. */
+    /**
+     * How many streams will be lacking, if any. Only a rise in two sweeps running counts, so that one batch of calls opens nothing.
+     * A steady load wavers too, so a twelfth more streams are wanted than it takes.
+     */
     int shortfall(Streams now) {
         rememberMost(now.open);
         int rise = now.open - lastOpen;
         int steadyRise = Math.min(rise, lastRise);
         lastOpen = now.open;
         lastRise = rise;
-        return steadyRise <= 0 ? 0 : Math.max(0, steadyRise * SWEEPS_AHEAD - now.free);
+        return Math.max(0, Math.max(steadyRise * SWEEPS_AHEAD, now.open / 12) - now.free);
     }
 
     private void rememberMost(int open) {

@@ -28,6 +28,11 @@ class StreamForecastTest {
     }
 
     @Test
+    void aSteadyLoadThatNearlyFillsTheStreamsGetsSpareOnes() {
+        assertThat(shortfalls(950, 950, 950)).containsOnly(29);
+    }
+
+    @Test
     void aBurstKeepsItsStreamsOnlyWhileItIsRecent() {
         shortfalls(800, 100);
         assertThat(forecast.suffices(850)).isFalse();
