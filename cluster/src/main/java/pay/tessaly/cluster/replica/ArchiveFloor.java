@@ -1,10 +1,14 @@
 package pay.tessaly.cluster.replica;
 
+import java.util.Iterator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.archive.layout.Base;
 import pay.tessaly.cluster.archive.layout.LogObject;
@@ -20,8 +24,13 @@ import pay.tessaly.cluster.store.LogPosition;
 /**
  * Finds out for the {@link RestartRule} where a shard's log ends in the archive. Only committed entries are uploaded, and the
  * store doesn't go back with the disks. So if no replica's log gets that far, they are all old.
+ *
+ * <p>Old disks have old settings too. If the store has a later epoch than those name, only the directory can start, by comparing its log
+ * with that epoch's. Every other shard waits until the settings have caught up.
  */
 final class ArchiveFloor {
+    private static final Logger LOG = LoggerFactory.getLogger(ArchiveFloor.class);
+
     /** Even a store that an operator has given up gets this long to answer. */
     private static final long PATIENCE_MS = 10_000;
 
@@ -68,7 +77,8 @@ final class ArchiveFloor {
         if (uplink != asked) {
             asked = uplink;
             askedMs = loop.nowMs();
-            new Search(uplink.calls(loop, isWanted), uplink.epoch()).start();
+            end = null;
+            searchEpochs(uplink);
         }
         // An operator may let a replica start without the store's answer. Under a synchronous archive only the
         // directory does, since any other shard could confirm nothing until the store is back.
@@ -76,6 +86,46 @@ final class ArchiveFloor {
                 && (shard == Shard.DIRECTORY_ID || uplink.setting().stage().trails())
                 && loop.nowMs() - askedMs > PATIENCE_MS;
         return end == null && givesUp ? LogPosition.EMPTY : end;
+    }
+
+    private void searchEpochs(Uplink uplink) {
+        StoreCalls calls = uplink.calls(loop, () -> isWanted.getAsBoolean() && uplink == asked);
+        calls.list(uplink.names().epochs(), listing -> {
+            List<Names.Epoch> later =
+                    uplink.names().epochsAfter(uplink.setting().epoch(), listing);
+            if (shard == Shard.DIRECTORY_ID) {
+                searchPlacements(
+                        calls,
+                        Stream.concat(later.stream(), Stream.of(uplink.epoch())).iterator(),
+                        LogPosition.EMPTY);
+            } else if (later.isEmpty()) {
+                new Search(calls, uplink.epoch()).start();
+            } else {
+                LOG.warn(
+                        "shard {} waits, since the archive at {} was switched or replaced after this node last heard of it; if every folder is an old copy, restore the archive",
+                        shard,
+                        uplink.setting().url());
+            }
+        });
+    }
+
+    /** A store that the cluster has left has the later epoch without its place in the log. */
+    private void searchPlacements(StoreCalls calls, Iterator<Names.Epoch> epochs, LogPosition found) {
+        if (!epochs.hasNext()) {
+            end = found;
+            return;
+        }
+        Names.Epoch epoch = epochs.next();
+        var search = new Search(calls, epoch);
+        search.lastIn(
+                epoch.placements(),
+                version -> search.read(
+                        epoch.placement(version),
+                        in -> searchPlacements(
+                                calls,
+                                epochs,
+                                found.max(StoredPlacement.read(in).applied()))),
+                () -> searchPlacements(calls, epochs, found));
     }
 
     private final class Search {
@@ -88,15 +138,6 @@ final class ArchiveFloor {
         }
 
         void start() {
-            if (shard == Shard.DIRECTORY_ID) {
-                lastIn(
-                        epoch.placements(),
-                        version -> read(
-                                epoch.placement(version),
-                                in -> end = StoredPlacement.read(in).applied()),
-                        () -> end = LogPosition.EMPTY);
-                return;
-            }
             calls.list(epoch.bases(shard), listing -> {
                 List<Base.Name> bases = Base.Name.allIn(listing, shard);
                 if (bases.isEmpty()) {

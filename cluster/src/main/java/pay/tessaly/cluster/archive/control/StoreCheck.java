@@ -14,6 +14,7 @@ import pay.tessaly.cluster.gather.ScatterGather;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.host.ObjectStore;
 import pay.tessaly.cluster.host.StoreException;
+import pay.tessaly.cluster.placement.ArchiveSetting;
 import pay.tessaly.cluster.statemachine.Reactor;
 
 /**
@@ -156,6 +157,19 @@ public final class StoreCheck implements NodeReports.Question {
         private void onSecondWrite(boolean isWritten) {
             if (isWritten) {
                 finish(obstacleOn(self, ObjectStore.IGNORES_CONDITIONS));
+            } else {
+                ObjectStore.then(store.list(names().epochs()), loop, this::onEpochs, this::fail);
+            }
+        }
+
+        /** A cluster keeps its id when it accepts a loss, and a restore would mix its two histories. */
+        private void onEpochs(List<String> listing) {
+            ArchiveSetting last = ArchiveSetting.latest(reactor.view().newest());
+            if (!names().epochsAfter(last == null ? 0 : last.epoch(), listing).isEmpty()) {
+                finish(new Obstacle(
+                        url
+                                + " has an archive of history that this cluster has lost since; name an empty store or folder",
+                        false));
             } else {
                 reactor.view().newest().members().forEach(member -> unheard.add(member.name()));
                 lookInOtherStore();

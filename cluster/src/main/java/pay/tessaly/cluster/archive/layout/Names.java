@@ -104,6 +104,14 @@ public record Names(long clusterId) {
         return root() + "/epochs";
     }
 
+    /** Those in a listing of the epochs that came after this one, newest first. */
+    public List<Epoch> epochsAfter(int number, List<String> listing) {
+        return numbersIn(listing).reversed().stream()
+                .filter(each -> each > number)
+                .map(this::epoch)
+                .toList();
+    }
+
     public Epoch epoch(long number) {
         return new Epoch(epochs() + '/' + digits(number));
     }

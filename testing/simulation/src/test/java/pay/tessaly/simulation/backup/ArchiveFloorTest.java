@@ -16,6 +16,8 @@ import pay.tessaly.simulation.world.World;
 
 /** Replicas that start check their disks against the archive. */
 class ArchiveFloorTest {
+    private static final String ARCHIVE = "/v1/cluster/archive";
+
     private final Shop shop = new Shop(3, 1, 1);
     private final World world = shop.world;
 
@@ -35,17 +37,58 @@ class ArchiveFloorTest {
     @Test
     void disksThatAllLackOneSaleHaltAndARestoreHasIt() {
         shop.sell("c", "a");
-        List<MemoryDisk> copies =
-                world.machines().stream().map(each -> each.disk().copy()).toList();
+        Runnable goBack = copyDisks(world);
         shop.sell("d", "a");
-        for (int each = 0; each < copies.size(); each++) {
-            world.machines().get(each).replaceDisk(copies.get(each));
-        }
-        world.machines().forEach(Machine::start);
+        goBack.run();
 
         assertHaltedInSpiteOfConsent();
         new ArchiveOperator(world).loseAllAndRestore();
         assertThat(shop.payable("a")).isEqualTo(2000);
+    }
+
+    private static Runnable copyDisks(World world) {
+        List<MemoryDisk> copies =
+                world.machines().stream().map(each -> each.disk().copy()).toList();
+        return () -> {
+            for (int each = 0; each < copies.size(); each++) {
+                world.machines().get(each).replaceDisk(copies.get(each));
+            }
+            world.machines().forEach(Machine::start);
+        };
+    }
+
+    @Test
+    void disksFromBeforeASwitchServeNothingAndARestoreHasAll() {
+        shop.sell("c", "a");
+        world.time().passMs(10_000);
+        Runnable goBack = copyDisks(world);
+        String url = world.client().get(ARCHIVE).path("url").asString();
+        for (boolean waits : List.of(false, true)) {
+            assertThat(shop.call("PUT", ARCHIVE, "{\"url\": \"%s\", \"wait\": %b}".formatted(url, waits))
+                            .status())
+                    .isEqualTo(200);
+            world.time().passMs(30_000);
+        }
+        shop.sell("d", "a");
+        goBack.run();
+        world.time().passMs(60_000);
+
+        assertThat(world.machines()).noneMatch(machine -> machine.leads(1) || machine.leads(2));
+        new ArchiveOperator(world).loseAllAndRestore();
+        assertThat(shop.payable("a")).isEqualTo(2000);
+    }
+
+    @Test
+    void aStoreWithHistoryThatTheClusterHasLostIsRefused() {
+        var other = new Shop(3, 1, 1);
+        Runnable goBack = copyDisks(other.world);
+        Enabling.atOnce(other.world);
+        String url = other.world.client().get(ARCHIVE).path("url").asString();
+        goBack.run();
+        other.world.time().passMs(20_000);
+
+        assertThat(other.call("PUT", ARCHIVE, "{\"url\": \"" + url + "\"}").text("detail"))
+                .contains("has lost since");
     }
 
     @Test
