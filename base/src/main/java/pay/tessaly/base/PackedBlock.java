@@ -14,9 +14,25 @@ import java.util.stream.IntStream;
 record PackedBlock(byte[] bytes, int[] starts, long stored, long live, int liveBytes) implements Encodable {
     static final int MAX_RECORDS = Long.SIZE;
 
+    private static final int CACHE_LINE_BYTES = 64;
+
+    /** The processor itself reads ahead in a longer record. */
+    private static final int TOUCHED_BYTES = 8 * CACHE_LINE_BYTES;
+
     Decoder record(int number) {
         int place = placeOf(number);
         return new Decoder(bytes, starts[place], starts[place + 1]).nested();
+    }
+
+    /** Reads a byte of each of a record's first cache lines, and gives their sum. */
+    int touch(int number) {
+        int place = placeOf(number);
+        int last = starts[place + 1] - 1;
+        int sum = 0;
+        for (int line = 0; line < TOUCHED_BYTES; line += CACHE_LINE_BYTES) {
+            sum += bytes[Math.min(starts[place] + line, last)];
+        }
+        return sum;
     }
 
     IntStream numbers() {
@@ -27,7 +43,7 @@ record PackedBlock(byte[] bytes, int[] starts, long stored, long live, int liveB
         return Long.bitCount(stored & ((1L << number) - 1));
     }
 
-    private int lengthOf(int number) {
+    int lengthOf(int number) {
         int place = placeOf(number);
         return starts[place + 1] - starts[place];
     }

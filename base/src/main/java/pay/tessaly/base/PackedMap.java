@@ -67,6 +67,10 @@ public final class PackedMap {
     /** Where the last key is, or would go. */
     private int lastSlot;
 
+    /** Only keeps the compiler from dropping the reads of {@link #prefetch}. */
+    @SuppressWarnings("UnusedVariable")
+    private long prefetched;
+
     public record Entry(String key, Decoder value) {}
 
     /** The value, which is good until the next put. */
@@ -180,6 +184,42 @@ public final class PackedMap {
         return true;
     }
 
+    /**
+     * Brings these keys' records into the processor's cache. One look-up is five misses in a row. Here each step is made for all the keys,
+     * with nothing that waits for its result, so that their misses overlap.
+     */
+    public void prefetch(List<Text> keys) {
+        int[] places = new int[keys.size()];
+        for (int each = 0; each < places.length; each++) {
+            places[each] = hashOf(keys.get(each));
+        }
+        long sum = 0;
+        for (int hash : places) {
+            sum += slots[homeOf((long) hash << Integer.SIZE)];
+        }
+        int found = 0;
+        for (int hash : places) {
+            int slot = homeOf((long) hash << Integer.SIZE);
+            while (slots[slot] != 0 && (int) (slots[slot] >> Integer.SIZE) != hash) {
+                slot = (slot + 1) & (slots.length - 1);
+            }
+            if (slots[slot] != 0) {
+                places[found++] = (int) slots[slot];
+            }
+        }
+        for (int each = 0; each < found; each++) {
+            sum += shelfOf(places[each]).block.lengthOf(places[each] % PackedBlock.MAX_RECORDS);
+        }
+        for (int each = 0; each < found; each++) {
+            sum += shelfOf(places[each]).block.touch(places[each] % PackedBlock.MAX_RECORDS);
+        }
+        prefetched = sum;
+    }
+
+    private static int hashOf(Text key) {
+        return (int) ByteHash.of(key, 0) | 1;
+    }
+
     public int size() {
         return size;
     }
@@ -195,7 +235,7 @@ public final class PackedMap {
         if (key != lastKey) {
             lastKey = key;
             lastText = Text.of(key);
-            lastHash = (int) ByteHash.of(lastText, 0) | 1;
+            lastHash = hashOf(lastText);
             int slot = homeOf((long) lastHash << Integer.SIZE);
             while (slots[slot] != 0 && !hasLastKey(slots[slot])) {
                 slot = (slot + 1) & (slots.length - 1);

@@ -74,6 +74,10 @@ public final class TaggedFields {
         return in.skipIf(MARK) ? read(in, lastTag) : NONE;
     }
 
+    public static Decoder skipIfAny(Decoder in) {
+        return in.skipIf(MARK) ? in.skipText() : in;
+    }
+
     public boolean isEmpty() {
         return tags == 0;
     }

@@ -25,6 +25,7 @@ class PackedMapTest {
         PackedMap map = new PackedMap();
         for (int step = 1; step <= 20_000; step++) {
             String key = "k" + random.nextInt(300);
+            map.prefetch(List.of(Text.of(key), Text.EMPTY, Text.of("k" + step % 300)));
             boolean isNew = model.remove(key) == null;
             if (random.nextInt(3) == 0) {
                 assertThat(map.remove(key)).isEqualTo(!isNew);

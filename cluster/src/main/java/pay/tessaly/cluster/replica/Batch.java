@@ -18,6 +18,9 @@ public final class Batch {
     /** A shard commits one batch a round, so this is its ceiling on a busy node, whose rounds can take 100 ms. */
     private static final int FULL_BYTES = 1 << 20;
 
+    /** What more would need leaves the cache again before its turn. */
+    private static final int PREFETCHED_COMMANDS = 48;
+
     final long startedMs;
     private final Encoder commands;
     private final List<@Nullable Consumer<Answer>> replies = new ArrayList<>();
@@ -101,6 +104,9 @@ public final class Batch {
         long timeMs = in.number();
         Encoder result = new Encoder();
         for (int i = 0; in.remaining() > 0; i++) {
+            if (i % PREFETCHED_COMMANDS == 0) {
+                stateMachine.prefetch(in.fork(), PREFETCHED_COMMANDS);
+            }
             Consumer<Answer> reply = own == null ? null : own.replies.get(i);
             stateMachine.apply(in.nested(), timeMs, reply == null ? null : result.clear());
             if (own != null && reply != null) {

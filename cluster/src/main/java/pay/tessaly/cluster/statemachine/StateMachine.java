@@ -23,6 +23,12 @@ public interface StateMachine extends Encodable {
 
     void load(Decoder image);
 
+    /**
+     * These commands come next, each behind its length. It may bring what so many of them need into the processor's cache. It changes
+     * nothing, and fails on no command that can be applied.
+     */
+    default void prefetch(Decoder commands, int most) {}
+
     /** So that a quiet shard pays little for what its ticks do. */
     int ENTRIES_A_TICK = 32;
 

@@ -11,6 +11,7 @@ import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.LeaderRole;
 import pay.tessaly.cluster.statemachine.StateMachine;
 import pay.tessaly.engine.gateway.KeyAges;
+import pay.tessaly.money.part.Part;
 import pay.tessaly.money.part.ShardState;
 import pay.tessaly.money.saga.Effect;
 import pay.tessaly.money.saga.Reply;
@@ -44,6 +45,13 @@ public final class ShardMachine implements StateMachine {
         state.effects().drain(carryOut);
         if (result != null) {
             reply.writeReply(result);
+        }
+    }
+
+    @Override
+    public void prefetch(Decoder commands, int most) {
+        for (Part part : state.parts()) {
+            part.prefetch(commands, most);
         }
     }
 

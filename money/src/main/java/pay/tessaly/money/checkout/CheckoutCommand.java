@@ -550,6 +550,16 @@ public sealed interface CheckoutCommand extends Command {
         return in.skipIf(CAPTURED) ? Captured.readUnchecked(in) : read(in);
     }
 
+    /** The checkout of a committed command that starts or settles one, if that has nothing in front of it. Otherwise it is empty. */
+    static Text usualSubjectOf(Decoder in) {
+        if (in.skipIf(START) || in.skipIf(START_WITH_ONE_CAPTURE)) {
+            return TaggedFields.skipIfAny(in).slice();
+        }
+        boolean isNext = in.skipIf(CAPTURED)
+                || (in.skipIf(SETTLE) && TaggedFields.skipIfAny(in).skipIf(OperationRef.Kind.AUTHORIZATION.ordinal()));
+        return isNext ? in.slice() : Text.EMPTY;
+    }
+
     /** Fails on all that is malformed, so that applying it can't. */
     static CheckoutCommand read(Decoder in) {
         int tag = in.count();

@@ -91,6 +91,11 @@ public final class Orchestrator implements SagaStateMachine, Part {
         return reply instanceof Checkout checkout ? shown(checkout) : reply;
     }
 
+    @Override
+    public void prefetch(Decoder commands, int most) {
+        checkouts.prefetch(commands.fork(), most, CheckoutCommand::usualSubjectOf);
+    }
+
     private Reply apply(CheckoutCommand command, Context context) {
         long nowMs = context.nowMs();
         return switch (command) {

@@ -22,6 +22,9 @@ public interface Part extends Encodable {
     /** What becomes of it when a checkout shard gives half of its ids to a child. */
     Splitting splitting();
 
+    /** Only a hint: so many of these commands come next, for any part, each behind its length. It leaves them unread. */
+    default void prefetch(Decoder commands, int most) {}
+
     /**
      * The shard's level has risen, between two commands. For an image of that level it is called on the empty part, before
      * {@link #load}. Only a part whose rules or forms differ by level needs it.

@@ -1,11 +1,13 @@
 package pay.tessaly.money.saga;
 
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.Invariant;
 import pay.tessaly.base.PackedMap;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.base.Text;
 
 /**
  * The sagas of one kind on one shard: busy ones in memory, idle and final ones in the history. On a shard with many open, those
@@ -96,6 +99,22 @@ public final class Sagas<S extends Saga> implements Encodable {
     public @Nullable S findOpen(String key) {
         Decoder bytes = packed.get(key);
         return bytes == null ? active.get(key) : reader.apply(key, bytes);
+    }
+
+    /** @param subjects gives the key that a command will look up, or an empty one */
+    public void prefetch(Decoder commands, int most, Function<Decoder, Text> subjects) {
+        if (packed.size() > 0) {
+            List<Text> keys = new ArrayList<>(most);
+            for (int left = most; left > 0 && commands.remaining() > 0; left--) {
+                keys.add(subjects.apply(commands.nested()));
+            }
+            packed.prefetch(keys);
+        }
+    }
+
+    /** Null unless it is one of the {@link #active} ones. */
+    public @Nullable S findActive(String key) {
+        return active.get(key);
     }
 
     /** Null unless it is idle. It unpacks nothing, and reads the history only if something is parked. */
