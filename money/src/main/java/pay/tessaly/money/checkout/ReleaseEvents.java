@@ -8,11 +8,9 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.base.HashRange;
 import pay.tessaly.base.HashSlice;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.Deferral;
-import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.LegId;
 import pay.tessaly.money.part.CopiedPositions;
 import pay.tessaly.money.part.Part;
@@ -85,7 +83,8 @@ public final class ReleaseEvents implements Part, Splitting {
     }
 
     private boolean record(Funds released) {
-        if (!shard.ownership().owns(released.checkout()) || awaitsSale(released)) {
+        String checkout = released.checkout();
+        if (!shard.ownership().owns(checkout) || awaitsSale(checkout, released)) {
             return false;
         }
         LegId leg = released.leg();
@@ -129,14 +128,13 @@ public final class ReleaseEvents implements Part, Splitting {
     }
 
     private RecentReleases recentBeside(Funds released) {
-        return recent.get(HashRange.of(Entry.homeOf(released.seller(), released.checkout()), recent.size()));
+        return recent.get(released.leg().ledgerShard(recent.size()));
     }
 
-    /** A checkout stays in memory while the ledger has yet to acknowledge an entry of it. */
-    private boolean awaitsSale(Funds released) {
-        return shard.isInMemory(released.checkout())
-                && shard.find(released.checkout()) instanceof Checkout checkout
-                && awaitsEventOfSale(checkout, released.seller());
+    /** A checkout stays in memory, and isn't packed, while the ledger has yet to acknowledge an entry of it. */
+    private boolean awaitsSale(String id, Funds released) {
+        Checkout checkout = shard.checkouts().findActive(id);
+        return checkout != null && awaitsEventOfSale(checkout, released.seller());
     }
 
     /** The ledger has a sale before its checkout's shard hears so, and only then does the sale have an event. */

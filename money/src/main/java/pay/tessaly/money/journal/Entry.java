@@ -282,12 +282,17 @@ public final class Entry implements Encodable {
 
     /** The entry that moves an amount of this sale to the pending account. */
     public Entry deferring(long amount) {
+        return move(EntryKind.FUNDS_DEFERRED, sellerText(), textAt(currencyAt), checkoutText(), amount);
+    }
+
+    /** One between two accounts of a leg's seller. */
+    static Entry move(EntryKind kind, Text seller, Text currency, Text checkout, long amount) {
         return new Entry(
-                EntryKind.FUNDS_DEFERRED,
-                sellerText(),
-                formFrom(currencyAt).slice(),
+                kind,
+                seller,
+                currency,
                 Split.whole(amount),
-                checkoutText(),
+                checkout,
                 Text.EMPTY,
                 Text.EMPTY,
                 null,
@@ -296,12 +301,16 @@ public final class Entry implements Encodable {
                 0);
     }
 
+    private Text textAt(int offset) {
+        return Text.at(form, offset);
+    }
+
     Text sellerText() {
-        return formFrom(sellerAt).slice();
+        return textAt(sellerAt);
     }
 
     Text checkoutText() {
-        return formFrom(checkoutAt).slice();
+        return textAt(checkoutAt);
     }
 
     /** See {@link AccountNames}. */
@@ -335,7 +344,7 @@ public final class Entry implements Encodable {
         return new Entry(
                 kind,
                 seller,
-                formFrom(currencyAt).slice(),
+                textAt(currencyAt),
                 split,
                 checkout,
                 ids.slice(),

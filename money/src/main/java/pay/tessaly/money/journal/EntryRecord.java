@@ -7,6 +7,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.base.ShardHistory;
+import pay.tessaly.base.Text;
 import pay.tessaly.base.Uuids;
 import pay.tessaly.money.saga.Stored;
 
@@ -151,6 +152,6 @@ public record EntryRecord(int kind, String key, Encodable tail) {
 
     /** An entry that moves a leg's funds to or from the pending account. */
     public static Entry move(EntryKind kind, LegId leg, String currency, long amount) {
-        return new Entry(kind, leg.seller(), currency, Split.whole(amount), leg.checkout(), "", "");
+        return Entry.move(kind, leg.sellerText(), Text.of(currency), leg.checkoutText(), amount);
     }
 }

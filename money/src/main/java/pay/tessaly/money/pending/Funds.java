@@ -8,6 +8,7 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.journal.Account;
+import pay.tessaly.money.journal.Currencies;
 import pay.tessaly.money.journal.Deferral;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.EntryKind;
@@ -25,14 +26,7 @@ import pay.tessaly.money.saga.Stored;
  * @param releasedAtMs 0 while they are pending
  */
 public record Funds(
-        String checkout,
-        String seller,
-        String currency,
-        Deferral deferral,
-        long createdAtMs,
-        long earned,
-        State state,
-        long releasedAtMs)
+        LegId leg, String currency, Deferral deferral, long createdAtMs, long earned, State state, long releasedAtMs)
         implements Encodable {
 
     public enum State {
@@ -57,8 +51,12 @@ public record Funds(
         return "!f:" + Saga.key(checkout, seller);
     }
 
-    public LegId leg() {
-        return new LegId(checkout, seller);
+    public String checkout() {
+        return leg.checkout();
+    }
+
+    public String seller() {
+        return leg.seller();
     }
 
     /** What a deferred sale alone makes pending. */
@@ -69,8 +67,7 @@ public record Funds(
     private static Funds of(LegId leg, PostedEntry posted) {
         Entry sale = posted.entry();
         return new Funds(
-                leg.checkout(),
-                leg.seller(),
+                leg,
                 sale.currency(),
                 requireNonNull(sale.deferral()),
                 posted.postedAtMs(),
@@ -88,7 +85,7 @@ public record Funds(
                 LegId leg = LegId.of(item.key(), in);
                 long postedAtMs = in.number();
                 in.number();
-                yield readRelease(leg, in.text(), in.number(), postedAtMs, in);
+                yield readRelease(leg, Currencies.code(in.slice()), in.number(), postedAtMs, in);
             }
             case Stored.RELEASE_EVENT -> readEvent(item.key(), in);
             default -> read(in);
@@ -101,7 +98,7 @@ public record Funds(
     }
 
     public static Funds readEvent(String key, Decoder in) {
-        return readRelease(LegId.of(key, in), in.text(), in.number(), in.number(), in);
+        return readRelease(LegId.of(key, in), Currencies.code(in.slice()), in.number(), in.number(), in);
     }
 
     /** The time of the leg's last entry before its release's record. A journal's times never go back, so no later release is earlier. */
@@ -124,32 +121,33 @@ public record Funds(
         Deferral deferral = lateness == 0
                 ? Deferral.UNTIL_RELEASE
                 : new Deferral(releasedAtMs + (lateness % 2 == 0 ? lateness : -lateness) / 2);
-        return new Funds(leg.checkout(), leg.seller(), currency, deferral, createdAtMs, earned, state, releasedAtMs);
+        return new Funds(leg, currency, deferral, createdAtMs, earned, state, releasedAtMs);
     }
 
     Entry move(EntryKind kind, long amount) {
-        return EntryRecord.move(kind, leg(), currency, Math.max(0, amount));
+        return EntryRecord.move(kind, leg, currency, Math.max(0, amount));
     }
 
     Funds plus(long change) {
-        return new Funds(checkout, seller, currency, deferral, createdAtMs, earned + change, state, releasedAtMs);
+        return new Funds(leg, currency, deferral, createdAtMs, earned + change, state, releasedAtMs);
     }
 
     Funds released(State how, long nowMs) {
-        return new Funds(checkout, seller, currency, deferral, createdAtMs, earned, how, Math.max(createdAtMs, nowMs));
+        return new Funds(leg, currency, deferral, createdAtMs, earned, how, Math.max(createdAtMs, nowMs));
     }
 
     @Override
     public void write(Encoder out) {
-        deferral.write(out.text(checkout).text(seller).text(currency));
+        leg.checkoutText().write(out);
+        leg.sellerText().write(out);
+        deferral.write(out.text(currency));
         out.number(createdAtMs).number(earned).choice(state).number(releasedAtMs);
     }
 
     public static Funds read(Decoder in) {
         return new Funds(
-                in.text(),
-                in.text(),
-                in.text(),
+                new LegId(in.slice(), in.slice()),
+                Currencies.code(in.slice()),
                 Deferral.read(in),
                 in.number(),
                 in.number(),

@@ -104,11 +104,8 @@ final class FundsRecords implements Encodable {
     }
 
     /** The same for funds that {@link PlainLegs} has just given as due, and that haven't changed. */
-    void releasePlain(Funds released, long nowMs) {
-        untold.add(journal.post(
-                released.move(EntryKind.FUNDS_RELEASED, released.amount()),
-                EntryRecord.release(ShardHistory.NO_KEY, released::writeRelease),
-                nowMs));
+    void releasePlain(Funds released, Entry move, long nowMs) {
+        untold.add(journal.post(move, EntryRecord.release(ShardHistory.NO_KEY, released::writeRelease), nowMs));
     }
 
     void postUnlessEmpty(Entry move, long nowMs) {

@@ -257,16 +257,16 @@ public final class PendingFunds implements Encodable {
     }
 
     private void releasePlain(List<PlainLegs.Due> due, long nowMs) {
-        journal.balances()
-                .prefetch(
-                        due,
-                        each -> each.asSold().seller(),
-                        each -> each.asSold().currency());
-        for (PlainLegs.Due each : due) {
-            if (each.hasChanged()) {
-                release(records.latest(each.asSold(), true), Funds.State.RELEASED_BY_TIME, nowMs);
+        List<Entry> moves = new ArrayList<>(due.size());
+        due.forEach(each -> moves.add(
+                each.asSold().move(EntryKind.FUNDS_RELEASED, each.asSold().amount())));
+        journal.balances().prefetch(moves);
+        for (int leg = 0; leg < due.size(); leg++) {
+            Funds asSold = due.get(leg).asSold();
+            if (due.get(leg).hasChanged()) {
+                release(records.latest(asSold, true), Funds.State.RELEASED_BY_TIME, nowMs);
             } else {
-                records.releasePlain(countReleased(each.asSold(), Funds.State.RELEASED_BY_TIME, nowMs), nowMs);
+                records.releasePlain(countReleased(asSold, Funds.State.RELEASED_BY_TIME, nowMs), moves.get(leg), nowMs);
             }
         }
     }

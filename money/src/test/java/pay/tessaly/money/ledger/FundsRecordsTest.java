@@ -84,8 +84,14 @@ class FundsRecordsTest {
                         EntryRecord.move(EntryKind.FUNDS_RELEASED, leg, "USD", 830),
                         chargeback);
         assertThat(Funds.read(Desk.open(desk.ledger().pending().show(leg, 0))))
-                .isEqualTo(
-                        new Funds(id, SELLER, "USD", inAWeek, soldAtMs, 830, Funds.State.RELEASED_BY_TIME, desk.nowMs));
+                .isEqualTo(new Funds(
+                        new LegId(id, SELLER),
+                        "USD",
+                        inAWeek,
+                        soldAtMs,
+                        830,
+                        Funds.State.RELEASED_BY_TIME,
+                        desk.nowMs));
     }
 
     @Test
