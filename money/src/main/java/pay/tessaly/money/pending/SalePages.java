@@ -1,8 +1,7 @@
 package pay.tessaly.money.pending;
 
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
@@ -38,7 +37,8 @@ final class SalePages implements Encodable {
     }
 
     private final ShardHistory history;
-    private final NavigableMap<Long, Page> open = new TreeMap<>();
+    private final Long2ObjectOpenHashMap<Page> open = new Long2ObjectOpenHashMap<>();
+    private final LongAVLTreeSet numbers = new LongAVLTreeSet();
 
     SalePages(ShardHistory history) {
         this.history = history;
@@ -60,24 +60,35 @@ final class SalePages implements Encodable {
     /** The page of this time takes no more sales. */
     void bar(long placedAtMs, long nowMs) {
         if (!isOver(placedAtMs / PAGE_MS, nowMs)) {
-            open.computeIfAbsent(placedAtMs / PAGE_MS, _ -> new Page()).isBarred = true;
+            opened(placedAtMs / PAGE_MS).isBarred = true;
             storePagesThatAreOver(nowMs);
         }
     }
 
     /** For a sale that it {@link #takes}. */
     void add(long placedAtMs, long legHash, long position, long nowMs) {
-        Page page = open.computeIfAbsent(placedAtMs / PAGE_MS, _ -> new Page());
+        Page page = opened(placedAtMs / PAGE_MS);
         page.sales.number(fingerprintOf(legHash)).number(position - page.lastPosition);
         page.lastPosition = position;
         storePagesThatAreOver(nowMs);
     }
 
     private void storePagesThatAreOver(long nowMs) {
-        while (isOver(open.firstKey(), nowMs)) {
-            Map.Entry<Long, Page> over = open.pollFirstEntry();
-            history.append(Stored.SALE_PAGE, keyOf(over.getKey()), out -> out.raw(over.getValue().sales));
+        while (isOver(numbers.firstLong(), nowMs)) {
+            long number = numbers.removeFirst();
+            Page over = open.remove(number);
+            history.append(Stored.SALE_PAGE, keyOf(number), out -> out.raw(over.sales));
         }
+    }
+
+    private Page opened(long number) {
+        Page page = open.get(number);
+        if (page == null) {
+            page = new Page();
+            open.put(number, page);
+            numbers.add(number);
+        }
+        return page;
     }
 
     /** @param reader gives null for a sale that it passes over */
@@ -114,18 +125,15 @@ final class SalePages implements Encodable {
 
     @Override
     public void write(Encoder out) {
-        out.list(
-                open.entrySet(),
-                (each, to) -> to.number(each.getKey())
-                        .number(each.getValue().lastPosition)
-                        .flag(each.getValue().isBarred)
-                        .bytes(each.getValue().sales));
+        out.list(numbers, (number, to) -> {
+            Page page = opened(number);
+            to.number(number).number(page.lastPosition).flag(page.isBarred).bytes(page.sales);
+        });
     }
 
     void load(Decoder in) {
         for (int left = in.count(); left > 0; left--) {
-            Page page = new Page();
-            open.put(in.number(), page);
+            Page page = opened(in.number());
             page.lastPosition = in.number();
             page.isBarred = in.flag();
             in.nested().copyRest(page.sales);

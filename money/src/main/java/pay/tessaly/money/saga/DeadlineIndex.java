@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.TreeSet;
+import java.util.PriorityQueue;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -63,7 +63,7 @@ public final class DeadlineIndex implements Encodable {
 
     private final ShardHistory history;
     private final SortedDeadlines unpaged = new SortedDeadlines();
-    private final TreeSet<Cursor> cursors = new TreeSet<>();
+    private final PriorityQueue<Cursor> cursors = new PriorityQueue<>();
 
     /** By position, each page as times and positions in turn. */
     private final Long2ObjectLinkedOpenHashMap<long[]> cached = new Long2ObjectLinkedOpenHashMap<>();
@@ -127,15 +127,15 @@ public final class DeadlineIndex implements Encodable {
     public long nextDueMs() {
         return Math.min(
                 unpaged.isEmpty() ? Long.MAX_VALUE : unpaged.first().dueMs,
-                cursors.isEmpty() ? Long.MAX_VALUE : cursors.first().dueMs);
+                cursors.isEmpty() ? Long.MAX_VALUE : cursors.element().dueMs);
     }
 
     /** Removes up to {@code limit} positions that are due, roughly the earliest first. */
     public void takeDue(long nowMs, int limit, LongConsumer action) {
         int left = limit;
         while (left > 0 && nextDueMs() <= nowMs) {
-            if (!cursors.isEmpty() && cursors.first().dueMs == nextDueMs()) {
-                left -= takeFromPage(cursors.removeFirst(), nowMs, left, action);
+            if (!cursors.isEmpty() && cursors.element().dueMs == nextDueMs()) {
+                left -= takeFromPage(cursors.remove(), nowMs, left, action);
             } else {
                 action.accept(unpaged.removeFirst());
                 left--;
@@ -145,7 +145,7 @@ public final class DeadlineIndex implements Encodable {
 
     /** The earliest, and of those the lowest position. Only if the order is strict. */
     public @Nullable Deadline first() {
-        Deadline paged = cursors.isEmpty() ? null : new Deadline(cursors.first().dueMs, cursors.first().position);
+        Deadline paged = cursors.isEmpty() ? null : new Deadline(cursors.element().dueMs, cursors.element().position);
         return !unpaged.isEmpty() && (paged == null || unpaged.first().compareTo(paged) < 0) ? unpaged.first() : paged;
     }
 
@@ -155,7 +155,7 @@ public final class DeadlineIndex implements Encodable {
         if (!unpaged.isEmpty() && first.equals(unpaged.first())) {
             unpaged.removeFirst();
         } else {
-            takeFromPage(cursors.removeFirst(), first.dueMs, 1, _ -> {});
+            takeFromPage(cursors.remove(), first.dueMs, 1, _ -> {});
         }
         return first;
     }
@@ -231,7 +231,7 @@ public final class DeadlineIndex implements Encodable {
     @Override
     public void write(Encoder out) {
         unpaged.write(out);
-        out.list(cursors, (cursor, to) -> {
+        out.list(cursors.stream().sorted().toList(), (cursor, to) -> {
             to.number(cursor.dueMs);
             if (isStrict) {
                 to.number(cursor.position);

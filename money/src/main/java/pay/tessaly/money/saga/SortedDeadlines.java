@@ -1,15 +1,19 @@
 package pay.tessaly.money.saga;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.util.stream.LongStream;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 import pay.tessaly.money.saga.DeadlineIndex.Deadline;
 
-/** At most a page of deadlines, in order. Moving the later ones aside costs far less than sorting objects. */
+/** At most a page of deadlines, in order. They are sorted only when they are taken or written, so a busy shard sorts each page once. */
 final class SortedDeadlines implements Encodable {
     private final LongArrayList timesMs = new LongArrayList();
     private final LongArrayList positions = new LongArrayList();
+
+    /** So many at the start are in order. The very first is always the earliest of all. */
+    private int sorted;
 
     int size() {
         return timesMs.size();
@@ -20,15 +24,20 @@ final class SortedDeadlines implements Encodable {
     }
 
     void add(long dueMs, long position) {
-        long[] times = timesMs.elements();
-        int at = 0;
-        for (int left = size(); left > 0; left /= 2) {
-            int middle = at + (left - 1) / 2;
-            boolean isAfter = times[middle] == dueMs ? positions.getLong(middle) <= position : times[middle] < dueMs;
-            at = isAfter ? at + (left + 1) / 2 : at;
-        }
+        boolean isFirst = isEmpty()
+                || dueMs < timesMs.getLong(0)
+                || (dueMs == timesMs.getLong(0) && position < positions.getLong(0));
+        int at = isFirst ? 0 : size();
         timesMs.add(at, dueMs);
         positions.add(at, position);
+        sorted += isFirst ? 1 : 0;
+    }
+
+    private void sort() {
+        if (sorted < size()) {
+            LongArrays.quickSort(timesMs.elements(), positions.elements(), 0, size());
+            sorted = size();
+        }
     }
 
     Deadline first() {
@@ -37,6 +46,8 @@ final class SortedDeadlines implements Encodable {
 
     /** Returns its position. */
     long removeFirst() {
+        sort();
+        sorted--;
         timesMs.removeLong(0);
         return positions.removeLong(0);
     }
@@ -44,15 +55,18 @@ final class SortedDeadlines implements Encodable {
     void clear() {
         timesMs.clear();
         positions.clear();
+        sorted = 0;
     }
 
     LongStream positions() {
+        sort();
         return positions.longStream();
     }
 
     /** As a list of {@link Deadline}. */
     @Override
     public void write(Encoder out) {
+        sort();
         out.number(size());
         for (int at = 0; at < size(); at++) {
             out.number(timesMs.getLong(at)).number(positions.getLong(at));
