@@ -74,7 +74,7 @@ public final class Encoder {
     }
 
     public Encoder text(String value) {
-        return bytes(value.getBytes(UTF_8));
+        return value.isEmpty() ? number(0) : bytes(value.getBytes(UTF_8));
     }
 
     /** Like {@link #text(String)}, for a parser's buffer. */
