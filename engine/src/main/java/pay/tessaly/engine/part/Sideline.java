@@ -13,6 +13,8 @@ import pay.tessaly.base.Invariant;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.money.journal.EntryRecord;
+import pay.tessaly.money.saga.Stored;
 
 /**
  * Has a duty's computing done on its reactor's background thread. That work must touch nothing that the reactor may change. Its
@@ -56,13 +58,21 @@ public record Sideline(Executor background, Executor home) {
      * Reads at least one record and about so many bytes, and has them digested. Only the reactor can fetch an evicted value, so it
      * digests those records itself, and so it does a few.
      *
+     * <p>Most records are entries or events of releases, which no digest reads. They are left out, except that the last record always
+     * shows how far this has got.
+     *
      * @param from where a record starts
      * @throws Evicted if the digest needs a value that has yet to be fetched. No result comes then
      */
     public <T> void digest(
             ShardHistory history, long from, int bytes, Function<List<ShardHistory.Item>, T> digest, Consumer<T> then) {
         List<ShardHistory.Item> records = new ArrayList<>();
-        boolean wasAtRecord = history.scan(from, item -> records.add(item) && item.next() - from < bytes);
+        boolean wasAtRecord = history.scan(from, item -> {
+            if (!records.isEmpty() && isLeftOut(records.getLast())) {
+                records.removeLast();
+            }
+            return records.add(item) && item.next() - from < bytes;
+        });
         Invariant.check(wasAtRecord, "a duty's position is one in the history");
         if (records.size() > FEW_RECORDS && records.stream().allMatch(item -> item.local() != null)) {
             byte[] packed = pack(records);
@@ -73,10 +83,16 @@ public record Sideline(Executor background, Executor home) {
         }
     }
 
+    private static boolean isLeftOut(ShardHistory.Item item) {
+        return EntryRecord.isEntry(item) || item.kind() == Stored.RELEASE_EVENT;
+    }
+
     /** They may wait long for a thread of low priority, and the collector would pause to copy four objects for each. */
     private static byte[] pack(List<ShardHistory.Item> records) {
-        long bytes =
-                records.getLast().next() - records.getFirst().position() + (long) Long.BYTES * (records.size() + 1);
+        long bytes = Long.BYTES;
+        for (ShardHistory.Item item : records) {
+            bytes += item.next() - item.position() + Long.BYTES;
+        }
         return new Encoder(Math.toIntExact(bytes))
                 .list(records, (item, out) -> {
                     Decoder value = item.value();
