@@ -17,6 +17,7 @@ public sealed interface DirectoryQuery extends Encodable {
      * @param leadersDigest of the last list of leaders that the node was sent, or 0
      * @param mayJoin false once the node has been a member in this run of its process
      * @param sightings those that the node has just made. Since V0_6
+     * @param full whether one of its reactors has no time to spare. Since V0_8
      */
     record Heartbeat(
             Member member,
@@ -26,7 +27,8 @@ public sealed interface DirectoryQuery extends Encodable {
             Build build,
             HealthReport health,
             boolean mayJoin,
-            List<Sighting> sightings)
+            List<Sighting> sightings,
+            boolean full)
             implements DirectoryQuery {}
 
     /** Answered with a {@link ClusterStatus}. */
@@ -43,13 +45,17 @@ public sealed interface DirectoryQuery extends Encodable {
                     Build build,
                     HealthReport health,
                     boolean mayJoin,
-                    List<Sighting> sightings) -> {
+                    List<Sighting> sightings,
+                    boolean full) -> {
                 member.write(out.number(0));
                 build.write(out.flag(leaving).number(leadersDigest).list(replicas, ReplicaStatus::write));
                 health.write(out);
                 out.flag(mayJoin);
-                if (!sightings.isEmpty()) {
+                if (full || !sightings.isEmpty()) {
                     out.list(sightings, Sighting::write);
+                }
+                if (full) {
+                    out.flag(true);
                 }
             }
             case Status() -> out.number(1);
@@ -68,7 +74,8 @@ public sealed interface DirectoryQuery extends Encodable {
                         Build.read(in),
                         HealthReport.read(in),
                         in.flag(),
-                        in.remaining() > 0 ? in.list(Sighting::read) : List.of());
+                        in.remaining() > 0 ? in.list(Sighting::read) : List.of(),
+                        in.remaining() > 0 && in.flag());
             case 1 -> new Status();
             default -> throw MalformedException.unknown("directory query", tag);
         };

@@ -25,6 +25,7 @@ final class Heartbeats {
     private final FeatureLevel newestLevel;
     private final ClusterSettings settings;
     private final BooleanSupplier leaving;
+    private final BooleanSupplier full;
     private final LeaseRenewal renewal;
     private final Supplier<List<Sighting>> sightings;
     private final Tenure tenure;
@@ -40,6 +41,7 @@ final class Heartbeats {
             FeatureLevel newestLevel,
             ClusterSettings settings,
             BooleanSupplier leaving,
+            BooleanSupplier full,
             LeaseRenewal renewal,
             Tenure tenure,
             Supplier<List<Sighting>> sightings) {
@@ -49,6 +51,7 @@ final class Heartbeats {
         this.newestLevel = newestLevel;
         this.settings = settings;
         this.leaving = leaving;
+        this.full = full;
         this.renewal = renewal;
         this.tenure = tenure;
     }
@@ -75,7 +78,8 @@ final class Heartbeats {
                     build(reactor.view().placement()),
                     reactor.view().health().report(),
                     mayJoin,
-                    sightings.get());
+                    sightings.get(),
+                    reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_8) && full.getAsBoolean());
             long askedMs = reactor.loop().nowMs();
             startedMs = Math.min(startedMs, askedMs);
             reactor.router().read(Shard.DIRECTORY_ID, heartbeat, 0, answer -> onAnswer(answer, askedMs));
