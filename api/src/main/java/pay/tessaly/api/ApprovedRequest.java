@@ -12,6 +12,7 @@ import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.approval.Approval;
 import pay.tessaly.money.approval.ApprovalCommand;
+import pay.tessaly.money.approval.Approvals;
 import pay.tessaly.money.approval.Making;
 import pay.tessaly.money.approval.SavedRequest;
 import pay.tessaly.money.part.PartTag;
@@ -36,15 +37,21 @@ public record ApprovedRequest(Exchange exchange, Route route, Consumer<Approval>
                         step instanceof ApprovalCommand.Approve ? "" : AuditedRequest.of(exchange),
                         PartTag.APPROVALS.address(ApprovalCommand.InRound.of(seen, step))),
                 this::goOn,
-                () -> {
-                    if (!step.decides(seen.status())) {
-                        take(seen, step);
-                    } else if (seen.status() == Approval.Status.APPROVED) {
-                        throw new Problem(504, "outcome_unknown", "the request is being given up; send this again");
-                    } else {
-                        throw Problem.of(Verdict.ALREADY_DECIDED);
-                    }
-                });
+                () -> exchange.read(
+                        Allowance.home(exchange),
+                        Approvals.query(step.id()),
+                        answer -> afterOtherCopy(Approval.read(answer), step)));
+    }
+
+    /** The other copy may have decided since this one read the approval. */
+    private void afterOtherCopy(Approval now, ApprovalCommand.Step step) {
+        if (!step.decides(now.status())) {
+            take(now, step);
+        } else if (now.status() == Approval.Status.APPROVED) {
+            throw new Problem(504, "outcome_unknown", "the request is being given up; send this again");
+        } else {
+            throw Problem.of(Verdict.ALREADY_DECIDED);
+        }
     }
 
     /** Commits the step, and then whatever follows from it. */

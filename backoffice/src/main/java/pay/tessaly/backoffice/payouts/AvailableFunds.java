@@ -12,7 +12,7 @@ import pay.tessaly.engine.connector.Connector;
 import pay.tessaly.engine.connector.ProviderLine;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.shard.ShardKinds;
-import pay.tessaly.money.finance.FinanceCommand;
+import pay.tessaly.money.finance.Ceiling;
 import pay.tessaly.money.finance.FinanceQuery;
 import pay.tessaly.money.finance.FinanceQuery.Subject;
 import pay.tessaly.money.finance.Postponed;
@@ -25,7 +25,7 @@ import pay.tessaly.money.saga.Reply;
 
 /**
  * Keeps one shard's part of a run within what a provider lets its account pay out now. A sale's money is pending there for days, and a
- * payout of it would be declined. So a seller who doesn't fit is {@link Postponed}, unless no more is on its way.
+ * payout of it would be declined. So a seller who doesn't fit is {@link Postponed}, unless too little is on its way.
  *
  * <p>The shards go one after another, or each would count on the same money. What older runs wait for comes first, or they might never
  * get it. Nothing rests on this but the number of declines.
@@ -49,7 +49,7 @@ final class AvailableFunds {
     /** The most that the sweep's paid and pending payouts may add up to, by the latest reading. */
     private long ceiling;
 
-    private boolean isMoreComing;
+    private long pending;
     private boolean hasReading;
     private long readMs;
     private int doneAtReading;
@@ -77,9 +77,9 @@ final class AvailableFunds {
         }
         long spare = ceiling - sweep.sumOfPayouts();
         int allowed = wanted;
-        if (isMoreComing && !sweeps.mayPostpone()) {
+        if (pending > 0 && !sweeps.mayPostpone()) {
             allowed = sweeps.affordable(sweep, spare, wanted);
-        } else if (isMoreComing && !sweeps.canAdvance(sweep, spare)) {
+        } else if (pending > 0 && !sweeps.canAdvance(sweep, spare)) {
             allowed = 0;
         }
         if (allowed > 0) {
@@ -100,8 +100,10 @@ final class AvailableFunds {
     }
 
     /** For the step that {@link #allow} has just allowed. */
-    long ceilingOfStep() {
-        return isMoreComing && sweeps.mayPostpone() ? Math.max(0, ceiling) : FinanceCommand.Advance.NO_CEILING;
+    Ceiling ceilingOfStep() {
+        return pending > 0 && sweeps.mayPostpone()
+                ? new Ceiling(Math.max(0, ceiling), ceiling + pending)
+                : Ceiling.NONE;
     }
 
     private int doneBy(Sweep sweep) {
@@ -160,7 +162,7 @@ final class AvailableFunds {
                 .mapToLong(Waits::sum)
                 .sum();
         ceiling = base + balance.available() - taken;
-        isMoreComing = balance.pending() > 0;
+        pending = balance.pending();
         hasReading = true;
         readMs = reactor.loop().nowMs();
         doneAtReading = doneBy(sweep);

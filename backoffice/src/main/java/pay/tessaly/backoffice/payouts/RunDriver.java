@@ -21,6 +21,7 @@ import pay.tessaly.engine.recovery.PayoutGate;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.engine.shard.Timetable;
+import pay.tessaly.money.finance.Ceiling;
 import pay.tessaly.money.finance.Finance;
 import pay.tessaly.money.finance.FinanceCommand;
 import pay.tessaly.money.finance.FinanceQuery.Subject;
@@ -193,7 +194,7 @@ public final class RunDriver {
                         .sum()
                 - gate.awaitingOperator();
         int room = isNext && read.isOnTurn() ? Math.max(0, MAX_PAYOUTS_UNDER_WAY / sideBySide - underWay) : 0;
-        long ceiling = FinanceCommand.Advance.NO_CEILING;
+        Ceiling ceiling = Ceiling.NONE;
         if (line != null && room > 0) {
             AvailableFunds atProvider = available.computeIfAbsent(
                     sweep.run(), _ -> new AvailableFunds(reactor, shard, finance.sweeps(), line));

@@ -126,6 +126,11 @@ public final class Clawbacks {
         return new SharedCapture(checkout, this);
     }
 
+    /** See {@link SharedCapture#mayMistakeWin}. */
+    public boolean mayMistakeSharedWin(Checkout checkout, long amount) {
+        return shared(checkout).mayMistakeWin(amount);
+    }
+
     /** What each leg would bear of a fact about several, were it booked now. Legs that bear nothing are left out. */
     public List<LegShare> sharesOf(Checkout checkout, Fact fact) {
         return LegShare.allOf(shared(checkout).divide(fact), checkout);

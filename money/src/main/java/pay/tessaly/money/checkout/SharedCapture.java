@@ -200,6 +200,15 @@ final class SharedCapture {
                 .orElse(-1);
     }
 
+    /** Whether a win could be part of an open dispute, or the whole of one that isn't booked yet. */
+    boolean mayMistakeWin(long amount) {
+        long[] open = IntStream.range(0, disputeCount())
+                .mapToLong(this::unwonOf)
+                .filter(each -> each > 0)
+                .toArray();
+        return open.length > 0 && Arrays.stream(open).noneMatch(each -> each == amount);
+    }
+
     /** A win that is of no one dispute counts for the oldest ones. */
     private static List<Share> afterWin(List<Share> shares, int dispute, long amount) {
         List<Share> after = new ArrayList<>(shares);

@@ -114,7 +114,7 @@ public sealed interface FinanceCommand extends Encodable {
      *
      * @param shut the gateways whose payouts must wait. Since V0_6
      */
-    record Advance(String run, int from, int maxPayouts, Holdings elsewhere, GatewaySet shut, long ceiling)
+    record Advance(String run, int from, int maxPayouts, Holdings elsewhere, GatewaySet shut, Ceiling ceiling)
             implements FinanceCommand {
         /** As {@code from}, for a step that examines no account. */
         static final int NOWHERE = Integer.MAX_VALUE;
@@ -123,16 +123,13 @@ public sealed interface FinanceCommand extends Encodable {
         private static final int SHUT = 2;
         private static final int CEILING = 3;
 
-        /** Any other ceiling is the most that the sweep's paid and pending payouts may add up to. Sellers who don't fit are {@link Postponed}. */
-        public static final long NO_CEILING = -1;
-
         public Advance(String run, int from, int maxPayouts, Holdings elsewhere, GatewaySet shut) {
-            this(run, from, maxPayouts, elsewhere, shut, NO_CEILING);
+            this(run, from, maxPayouts, elsewhere, shut, Ceiling.NONE);
         }
 
         @Override
         public FeatureLevel since() {
-            return ceiling == NO_CEILING ? FinanceCommand.super.since() : FeatureLevel.V0_8;
+            return ceiling.isNone() ? FinanceCommand.super.since() : FeatureLevel.V0_8;
         }
 
         public Advance(String run, int from, int maxPayouts) {
@@ -144,7 +141,7 @@ public sealed interface FinanceCommand extends Encodable {
             TaggedFields.writeIfAny(out)
                     .nested(ELSEWHERE, elsewhere.orNull())
                     .nested(SHUT, shut.isEmpty() ? null : shut)
-                    .number(CEILING, ceiling - NO_CEILING)
+                    .nested(CEILING, ceiling.isNone() ? null : ceiling)
                     .end();
         }
 
@@ -157,7 +154,7 @@ public sealed interface FinanceCommand extends Encodable {
                     plain.maxPayouts,
                     Holdings.in(fields, ELSEWHERE),
                     requireNonNullElse(fields.nested(SHUT, GatewaySet::read), GatewaySet.NONE),
-                    fields.number(CEILING) + NO_CEILING);
+                    requireNonNullElse(fields.nested(CEILING, Ceiling::read), Ceiling.NONE));
         }
     }
 

@@ -23,7 +23,7 @@ public final class Progress implements Encodable {
         ID_TAKEN,
         // The rest are since V0_6, and befall a payout that the run has yet to start.
         CANCELED,
-        /** The balance has fallen, as by a refund or a client's payout. */
+        /** The balance has fallen, as by a refund or a client's payout, or the provider won't have it. */
         INSUFFICIENT_FUNDS,
         /** A later run pays it with the rest of the balance. */
         LATER_RUN,

@@ -113,9 +113,12 @@ public final class Sweep {
                 .longValue();
     }
 
-    /** See {@link FinanceCommand.Advance#ceiling}. */
-    boolean fits(long amount, long ceiling) {
-        return ceiling == FinanceCommand.Advance.NO_CEILING || amount <= ceiling - sumOfPayouts();
+    boolean fits(long amount, Ceiling ceiling) {
+        return ceiling.isNone() || amount <= ceiling.now() - sumOfPayouts();
+    }
+
+    boolean fitsLater(long amount, Ceiling ceiling) {
+        return amount <= ceiling.later() - sumOfPayouts() - postponed.sum();
     }
 
     public boolean hasRecoveredToCount() {
@@ -180,7 +183,8 @@ public final class Sweep {
     }
 
     /** The command for the next step, which may be only for those who wait. */
-    public FinanceCommand advance(int maxPayouts, boolean examines, Holdings elsewhere, GatewaySet shut, long ceiling) {
+    public FinanceCommand advance(
+            int maxPayouts, boolean examines, Holdings elsewhere, GatewaySet shut, Ceiling ceiling) {
         return new FinanceCommand.Advance(
                 run,
                 examines ? progress.examined : FinanceCommand.Advance.NOWHERE,

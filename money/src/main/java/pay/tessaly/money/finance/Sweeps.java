@@ -237,7 +237,7 @@ public final class Sweeps implements Encodable {
         for (int left = MAX_STEP_ACCOUNTS;
                 left > 0 && sweep.hasAccountsLeft() && sweep.pending.size() < mostPending; ) {
             SellerAccounts next = accounts.get(sweep.progress.examined);
-            long amount = step.ceiling() == FinanceCommand.Advance.NO_CEILING ? 0 : dues.toStart(next, sweep.terms);
+            long amount = step.ceiling().isNone() ? 0 : dues.toStart(next, sweep.terms);
             boolean fits = amount == 0 || sweep.fits(amount, step.ceiling());
             if (fits
                     ? sweep.isShort(next.seller(), shortfall(sweep, next, step.elsewhere()))
@@ -248,8 +248,10 @@ public final class Sweeps implements Encodable {
             left -= next.costOfReading();
             if (fits) {
                 examine(sweep, next, dues.to(next, sweep.terms), step, nowMs, effects);
-            } else {
+            } else if (sweep.fitsLater(amount, step.ceiling())) {
                 sweep.postponed.put(next.seller(), amount);
+            } else {
+                skip(sweep, next.seller(), Fate.INSUFFICIENT_FUNDS, amount);
             }
         }
         fileIfOver(sweep);

@@ -206,6 +206,13 @@ public record CheckoutBooks(Orchestrator shard, Effects effects) implements Book
             return false;
         }
         List<LegShare> shares = sharesOf(fact, parent);
+        // A restore books its lost wins from their rows, in the feed's order.
+        if (!shares.isEmpty()
+                && !shard.restoration().isUnderWay()
+                && shard.clawbacks()
+                        .mayMistakeSharedWin((Checkout) requireNonNull(shard.find(parent.owner())), fact.amount())) {
+            return true;
+        }
         return (shares.isEmpty() ? List.of(new LegShare(sellerOf(parent), fact.amount())) : shares)
                 .stream()
                         .anyMatch(share ->

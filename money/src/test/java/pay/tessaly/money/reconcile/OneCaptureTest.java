@@ -248,6 +248,18 @@ class OneCaptureTest {
         }
     }
 
+    /** Callbacks come in any order, and the feed has the true one. */
+    @ParameterizedTest
+    @CsvSource({"2000, false", "1000, true", "3000, true"})
+    void aWinOfNoOpenDisputesAmountIsLeftToTheFeed(long amount, boolean isLeft) {
+        shop.settle(Kind.CAPTURE, "", Result.SUCCEEDED);
+        tell(Movement.Type.CHARGEBACK, 2000);
+
+        var win = new Movement("win", Movement.Type.CHARGEBACK_REVERSAL, "USD", amount, "CAPTURE-");
+        assertThat(shop.books().needsFeed(win, new OperationRef(Kind.CAPTURE, "c", "", 1)))
+                .isEqualTo(isLeft);
+    }
+
     /** The two stories leave the gateway with the same record, if the refund is refused there or never sent. */
     @Test
     void aRefundThatLeavesNoTraceChangesTheShares() {

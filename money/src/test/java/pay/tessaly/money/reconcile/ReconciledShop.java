@@ -118,6 +118,10 @@ final class ReconciledShop {
         return call.amount();
     }
 
+    Books books() {
+        return reconciliation.books();
+    }
+
     /** A fact about leg a's capture. */
     void tell(Movement.Type type, String id, long amount) {
         OperationRef capture = new OperationRef(OperationRef.Kind.CAPTURE, "c", "a", 1);

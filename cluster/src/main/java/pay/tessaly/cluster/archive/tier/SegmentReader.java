@@ -7,9 +7,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.archive.layout.Ancestry;
 import pay.tessaly.cluster.archive.layout.Names;
 import pay.tessaly.cluster.archive.layout.Segment;
@@ -44,6 +47,10 @@ public final class SegmentReader implements StoredSegments {
     @Override
     public CompletableFuture<byte[]> read(StoredSegments.Part part) {
         CompletableFuture<byte[]> first = new CompletableFuture<>();
+        // A silent store's call must not keep the bytes that another has given.
+        AtomicReference<@Nullable CompletableFuture<byte[]>> unanswered = new AtomicReference<>(first);
+        Consumer<Consumer<CompletableFuture<byte[]>>> once =
+                answer -> Optional.ofNullable(unanswered.getAndSet(null)).ifPresent(answer);
         Placement placement = view.newest();
         List<String> archives = Tiering.stores(placement).stream()
                 .map(Tiering.Store::url)
@@ -54,18 +61,17 @@ public final class SegmentReader implements StoredSegments {
                         Tiering.SPARE_STORE.findIn(placement).stream()
                                 .filter(url -> !archives.contains(url))
                                 .map(url -> readFrom(stores.apply(url), Names::spares, part)))
-                .map(reading -> reading.thenAccept(found -> found.ifPresent(first::complete)))
+                .map(reading -> reading.thenAccept(
+                        found -> found.ifPresent(bytes -> once.accept(waiting -> waiting.complete(bytes)))))
                 .toArray(CompletableFuture<?>[]::new);
-        var _ = CompletableFuture.allOf(all).whenComplete((_, failure) -> {
-            if (!first.isDone()) {
-                first.completeExceptionally(
+        var _ = CompletableFuture.allOf(all)
+                .whenComplete((_, failure) -> once.accept(waiting -> waiting.completeExceptionally(
                         failure != null
                                 ? failure
                                 : new StoreException(
                                         StoreException.Kind.DAMAGED,
-                                        "the object " + nameOf(part).in(new Names(view.clusterId())) + " is missing"));
-            }
-        });
+                                        "the object " + nameOf(part).in(new Names(view.clusterId()))
+                                                + " is missing"))));
         var _ = first.whenComplete((_, failure) -> (failure == null ? succeeded : failed).incrementAndGet());
         return first;
     }

@@ -65,6 +65,23 @@ class WaitingRunTest {
     }
 
     @Test
+    void aRunDoesNotWaitForMoneyThatIsNotOnItsWay() {
+        call("PUT", "/v1/sellers/gifted/destination", "{'account':'acct_m'}");
+        call(
+                "PUT",
+                "/v1/checkouts/gift?wait=9",
+                "{'shopper':'u','currency':'USD','legs':[{'seller':'gifted','amount':500000,'funding':[{'source':'gift','amount':500000}]}]}");
+        call("PUT", "/v1/payout-runs/next", "{'currency':'USD'}");
+        for (int sale = 0; sale < 8; sale++) {
+            time.passMs(PENDING_MS / 3);
+            sell("small0", 1000);
+        }
+        assertThat(run("next").path("status").asString()).isEqualTo("completed");
+        assertThat(run("next/unpaid").path("unpaid"))
+                .hasToString("[{\"seller\":\"gifted\",\"reason\":\"insufficient_funds\",\"amount\":500000}]");
+    }
+
+    @Test
     void aCancelListsTheSellerWhoWaits() {
         call("POST", "/v1/payout-runs/r/cancel", "");
         time.passMs(5000);

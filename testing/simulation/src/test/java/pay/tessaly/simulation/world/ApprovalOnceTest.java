@@ -2,6 +2,7 @@ package pay.tessaly.simulation.world;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -222,6 +223,24 @@ class ApprovalOnceTest {
         assertThat(decide(approval, "reject").text("status")).isEqualTo("rejected");
         api.world.client().nameRequests("first");
         assertThat(api.call(ann, "POST " + approval + "/reopen").text("code")).isEqualTo("already_decided");
+    }
+
+    @Test
+    void bothCopiesOfAnApprovalAreToldThatItIsMade() {
+        String approval = approvedInAPause(clerk());
+        decide(approval, "reject");
+        api.takes("POST /v1/intake/payouts/resume");
+        api.call(key("cy", "finance", ""), "POST " + approval + "/reopen");
+        api.world.client().nameRequests("doubled");
+        List<String> answers = new ArrayList<>();
+        api.world
+                .machines()
+                .forEach(node -> api.world
+                        .client()
+                        .call(node, "POST", approval + "/approve", "", reply -> answers.add(reply.text("status"))));
+        api.time.passMs(5000);
+
+        assertThat(answers).hasSameSizeAs(api.world.machines()).containsOnly("completed");
     }
 
     @Test
