@@ -15,7 +15,7 @@ A checkout counts for 600 bytes, twice its order, and about 250 bytes a leg. Tha
 
 Commands that are admitted but not committed count too. A capture is a few bytes in the log and brings a whole parked order into memory, so one round of them overshot the share, and shut cancels out.
 
-Checkouts get 25% of the heap, refunds 8% and payouts 13%. They are counted apart, since payouts may be pending for days. Captures, returning shoppers and cancels may go on to 29, 31 and 33%.
+Checkouts get 25% of the heap, refunds 8% and payouts 13%. They are counted apart, since payouts may be pending for days. Captures, returning shoppers and cancels may go on to 29, 31 and 33%. Several gateways [each have a part of these](memory-for-each-gateway.md).
 
 No room is kept for a checkout that waits at 3-D Secure. At the sale's rate, those who walk away would alone fill the share. So without room the news of a return is dropped, and the next read finds it. If the gateway states no time for a pass, a shopper who waits beyond their deadline that way is timed out.
 

@@ -6,8 +6,6 @@
 
 **Cause.** Expired holds were woken until 29% of the heap was taken, though no void could leave. New checkouts stop at 25%.
 
-**Fix.** They are woken only while under 12.5% is taken. Nobody waits for their voids.
+**Fix.** At first they were woken only while under 12.5% was taken, which [stopped the expiry at other gateways](other-gateways-outage-loses-shipped-legs.md). Now [each gateway has a count and a part of its own](../memory-for-each-gateway.md).
 
-**Left.** All gateways still share one pool. Expired challenges and accepted checkouts at a silent gateway can fill it.
-
-**Test.** None in the build. Four forms of a simulated story all passed without the fix, and we didn't find out why.
+**Test.** The suite `woken-checkouts`. The first fix had none: four forms of a simulated story passed without it, and we didn't find out why.

@@ -1,28 +1,39 @@
 package pay.tessaly.engine.admission;
 
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.placement.ReplicaHeaps;
 import pay.tessaly.cluster.statemachine.Leader;
 import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.SagaBytes;
 import pay.tessaly.money.saga.SagaStateMachine;
 
 /**
  * Keeps a shard's open sagas within the heap of each of its replicas. A saga counts for the {@linkplain Saga#mostBytes most that it will
  * take}, so one that is in memory never has to wait for more. The shares leave nearly half of a node's heap for its logs, its calls, a shard
  * that is being loaded, and the collector.
+ *
+ * <p>A gateway that is down keeps its checkouts in memory for as long as that lasts. So a part of each limit is set aside for each of the
+ * other gateways, whose work goes on within it.
  */
 public final class MemoryRoom {
-    /** New checkouts stop first, then the captures of holds, then shoppers who are back from 3-D Secure, and last cancels. */
+    /** New checkouts stop first, then the captures and expiry of holds, then shoppers who are back from 3-D Secure, and last cancels. */
     private static final double FOR_CHECKOUTS = 0.25;
 
     private static final double FOR_CAPTURES = 0.29;
     private static final double FOR_SHOPPERS = 0.31;
     private static final double FOR_CANCELS = 0.33;
 
-    /** Nobody waits for an expired hold's void, and its gateway may be down. So those leave room for the checkouts at another. */
-    private static final double FOR_EXPIRY = FOR_CHECKOUTS / 2;
+    /** Of each of those limits, the gateways have this much for their own, in equal parts. */
+    private static final double OWN_PARTS = 0.25;
+
+    /** The most that those whose time is up may take, in equal parts for the gateways. The rest is left for clients. */
+    private static final double FOR_ENDING = FOR_CHECKOUTS / 2;
 
     /** These are counted apart from the checkouts, so that neither can shut the other out. */
     private static final double FOR_REFUNDS = 0.08;
@@ -56,6 +67,18 @@ public final class MemoryRoom {
             return committedBytes.getAsLong() + uncommittedBytes < limit;
         }
 
+        boolean hasRoom(long limit) {
+            if (!isUnder(limit)) {
+                forgetCommitted();
+            }
+            return isUnder(limit);
+        }
+
+        long lessUncommitted(long limit) {
+            forgetCommitted();
+            return Math.max(0, limit - uncommittedBytes);
+        }
+
         void add(long bytes, long nowMs) {
             if (uncommitted.isEmpty() || uncommitted.getLast().atMs != nowMs) {
                 forgetCommitted();
@@ -78,46 +101,111 @@ public final class MemoryRoom {
     private final LongSupplier heap;
     private final Pool checkouts;
     private final Pool transfers;
+    private final SagaBytes checkoutBytes;
+    private final Supplier<List<GatewayBudget>> gatewaysNow;
+
+    /** By place. Its uncommitted work is that which was admitted once the common room was full. */
+    private final List<Pool> ownParts = new ArrayList<>();
+
+    private List<GatewayBudget> gateways = List.of();
     private long heapBytes;
     private long heapDueMs = Long.MIN_VALUE;
 
-    /** @param heap see {@link ReplicaHeaps#leastFor} */
-    public MemoryRoom(Loop loop, Leader leader, SagaStateMachine sagas, LongSupplier heap) {
+    /**
+     * @param heap see {@link ReplicaHeaps#leastFor}
+     * @param gateways all of them, by place
+     */
+    public MemoryRoom(
+            Loop loop,
+            Leader leader,
+            SagaStateMachine sagas,
+            LongSupplier heap,
+            Supplier<List<GatewayBudget>> gateways) {
         this.loop = loop;
         this.leader = leader;
         this.heap = heap;
-        checkouts = new Pool(sagas::mostBytesOfCheckouts);
+        gatewaysNow = gateways;
+        checkoutBytes = sagas.bytesOfCheckouts();
+        checkouts = new Pool(checkoutBytes::all);
         transfers = new Pool(sagas::mostBytesOfTransfers);
     }
 
-    public boolean hasRoomFor(Work work) {
-        if (loop.recentMs() >= heapDueMs) {
-            heapDueMs = loop.recentMs() + HEAP_AGE_MS;
-            heapBytes = heap.getAsLong();
+    /** @param gateway null if the work may go to any */
+    boolean hasRoomFor(Work work, @Nullable GatewayBudget gateway) {
+        refresh();
+        if (poolOf(work).hasRoom(commonLimit(work))) {
+            return true;
         }
-        long limit = (long) (shareOf(work) * heapBytes);
-        Pool pool = poolOf(work);
-        if (!pool.isUnder(limit)) {
-            pool.forgetCommitted();
-        }
-        return pool.isUnder(limit);
+        Pool own = ownPart(work, gateway);
+        return own != null && own.hasRoom(ownLimit(work));
     }
 
-    /**
-     * A checkout waits for its shopper on disk, and no room is kept for it, since most of a crowd may have walked away. Without room,
-     * the news of a return is dropped, and a later read of the gateway finds it.
-     */
-    public boolean takeForReturnOf(Saga waiting) {
-        boolean hasRoom = hasRoomFor(Work.SHOPPER);
+    /** For a command that wakes checkouts at this gateway. It is applied later, so it must take its limits along. */
+    public SagaBytes.Limits limitsFor(Work work, int place) {
+        refresh();
+        return new SagaBytes.Limits(
+                checkouts.lessUncommitted(commonLimit(work)), ownPartAt(place).lessUncommitted(ownLimit(work)));
+    }
+
+    /** What the checkouts of one gateway may take while they are being timed out. */
+    public long bytesForEnding() {
+        refresh();
+        return (long) (FOR_ENDING * heapBytes / gateways.size());
+    }
+
+    /** For a command that may bring a parked checkout into memory, and asks for nothing else. Returns whether it had room. */
+    public boolean takeToWake(Work work, int bytes, GatewayBudget gateway) {
+        boolean hasRoom = hasRoomFor(work, gateway);
         if (hasRoom) {
-            take(Work.SHOPPER, waiting.mostBytes());
+            take(work, bytes, gateway);
         }
         return hasRoom;
     }
 
-    /** For work whose command is about to be proposed. */
-    void take(Work work, long bytes) {
+    /** For work that has room, and whose command is about to be proposed. */
+    void take(Work work, long bytes, GatewayBudget gateway) {
+        Pool own = poolOf(work).isUnder(commonLimit(work)) ? null : ownPart(work, gateway);
+        if (own != null) {
+            own.add(bytes, loop.recentMs());
+        }
         poolOf(work).add(bytes, loop.recentMs());
+    }
+
+    private void refresh() {
+        if (loop.recentMs() >= heapDueMs) {
+            heapDueMs = loop.recentMs() + HEAP_AGE_MS;
+            heapBytes = heap.getAsLong();
+            gateways = gatewaysNow.get();
+        }
+    }
+
+    private long commonLimit(Work work) {
+        long limit = (long) (shareOf(work) * heapBytes);
+        return gateways.size() == 1 || poolOf(work) == transfers
+                ? limit
+                : limit - (gateways.size() - 1) * ownBytes(work);
+    }
+
+    /** The parts add up to no more than the last limit, unless checkouts have moved or the heap has shrunk. */
+    private long ownLimit(Work work) {
+        return checkouts.hasRoom((long) (FOR_CANCELS * heapBytes)) ? ownBytes(work) : 0;
+    }
+
+    private long ownBytes(Work work) {
+        return gateways.size() == 1 ? 0 : (long) (OWN_PARTS * shareOf(work) * heapBytes / gateways.size());
+    }
+
+    private @Nullable Pool ownPart(Work work, @Nullable GatewayBudget gateway) {
+        int place = gateway == null || poolOf(work) == transfers ? -1 : gateways.indexOf(gateway);
+        return place < 0 ? null : ownPartAt(place);
+    }
+
+    private Pool ownPartAt(int place) {
+        while (ownParts.size() <= place) {
+            int next = ownParts.size();
+            ownParts.add(new Pool(() -> checkoutBytes.at(next)));
+        }
+        return ownParts.get(place);
     }
 
     private Pool poolOf(Work work) {
@@ -128,8 +216,7 @@ public final class MemoryRoom {
         return switch (work) {
             case CHECKOUT, FAILOVER -> FOR_CHECKOUTS;
             case SHOPPER -> FOR_SHOPPERS;
-            case CAPTURE -> FOR_CAPTURES;
-            case EXPIRY -> FOR_EXPIRY;
+            case CAPTURE, EXPIRY -> FOR_CAPTURES;
             case CANCEL -> FOR_CANCELS;
             case REFUND -> FOR_REFUNDS;
             case RUN -> FOR_RUNS;

@@ -31,6 +31,8 @@ public final class ShardAdmission {
      */
     private static final int MOST_FURTHER_REFUNDS = 256;
 
+    private static final String NO_MEMORY = "open payments fill the shard's share of memory";
+
     /** What else limits the work of one kind of shard. */
     @FunctionalInterface
     public interface Caps {
@@ -98,7 +100,7 @@ public final class ShardAdmission {
         }
         int bytes = CheckoutSize.mostBytes(id, order);
         if (!order.needsCard()) {
-            return admitWithoutCalls(Work.CHECKOUT, bytes);
+            return admitWithoutCalls(gateway, Work.CHECKOUT, bytes);
         }
         long timeoutMs = order.manualCapture() ? GatewayBudget.FINAL_WITHIN_MS : order.timeoutS() * 1000L;
         int captures = Crowd.capturesOf(order, oneCapture);
@@ -118,14 +120,14 @@ public final class ShardAdmission {
     public @Nullable Answer captureLeg(Checkout hold, GatewayBudget gateway) {
         boolean makesNoCall = hold.steps().hasOneCapture() && hold.waitingLegs().size() > 1;
         return makesNoCall
-                ? admitWithoutCalls(Work.CAPTURE, hold.mostBytes())
+                ? admitWithoutCalls(gateway, Work.CAPTURE, hold.mostBytes())
                 : capture(hold, gateway, 1, GatewayBudget.FINAL_WITHIN_MS);
     }
 
     /** Captures that are asked for before the shopper has passed come with the crowd's, in so far as it doesn't count them yet. */
     private @Nullable Answer capture(Checkout hold, GatewayBudget gateway, int legs, long timeoutMs) {
         if (!hold.order().needsCard()) {
-            return admitWithoutCalls(Work.CAPTURE, hold.mostBytes());
+            return admitWithoutCalls(gateway, Work.CAPTURE, hold.mostBytes());
         }
         boolean swellsCrowd = hold.order().threeDSecure() != null
                 && hold.phase() == Checkout.Phase.AUTHORIZING
@@ -160,6 +162,11 @@ public final class ShardAdmission {
         return admit(gateway, Work.CANCEL, 1, hold.mostBytes(), GatewayBudget.FINAL_WITHIN_MS);
     }
 
+    /** It needs no call. But the cancels of the order's other legs may be on their way, and the last of them wakes the hold. */
+    public @Nullable Answer cancelOneOfSeveralLegs(Checkout hold, GatewayBudget gateway) {
+        return memory.takeToWake(Work.CANCEL, hold.mostBytes(), gateway) ? null : Answer.overloaded(NO_MEMORY);
+    }
+
     /** How many voids of expired holds may start now. They are accepted work, so no cap stops them. Ask again soon, since it starts slowly. */
     public int takeSpare(GatewayBudget gateway, int wanted) {
         return takeSpare(List.of(gateway), Work.EXPIRY, wanted);
@@ -167,7 +174,9 @@ public final class ShardAdmission {
 
     /** The same, for a run's payouts, which are new work. */
     public int takeSpareForRun(List<GatewayBudget> gateways, int wanted) {
-        return whyFull(Work.RUN) == null && !leader.gate().isBehind() && LostCommits.refusalIfPossible(leader) == null
+        return whyFull(Work.RUN, null) == null
+                        && !leader.gate().isBehind()
+                        && LostCommits.refusalIfPossible(leader) == null
                 ? takeSpare(gateways, Work.RUN, wanted)
                 : 0;
     }
@@ -185,7 +194,7 @@ public final class ShardAdmission {
     }
 
     private @Nullable Answer admit(GatewayBudget gateway, Work work, int calls, int bytes, long timeoutMs) {
-        String full = whyFull(work);
+        String full = whyFull(work, gateway);
         if (full != null) {
             return Answer.overloaded(full);
         }
@@ -193,7 +202,7 @@ public final class ShardAdmission {
         if (shortage != null) {
             return refusal(shortage);
         }
-        memory.take(work, bytes);
+        memory.take(work, bytes, gateway);
         if (work.holdsRoom() && isAskedAhead) {
             gateway.letFade(work, calls);
         } else if (work.holdsRoom()) {
@@ -208,17 +217,17 @@ public final class ShardAdmission {
                 : Answer.overloaded(shortage.detail());
     }
 
-    private @Nullable Answer admitWithoutCalls(Work work, int bytes) {
-        String full = whyFull(work);
+    private @Nullable Answer admitWithoutCalls(GatewayBudget gateway, Work work, int bytes) {
+        String full = whyFull(work, gateway);
         if (full != null) {
             return Answer.overloaded(full);
         }
-        memory.take(work, bytes);
+        memory.take(work, bytes, gateway);
         return null;
     }
 
     /** On a large cluster, no one node has enough waiting here to notice a queue. */
-    private @Nullable String whyFull(Work work) {
+    private @Nullable String whyFull(Work work, @Nullable GatewayBudget gateway) {
         if (work.startsSaga() && leader.isDiskNearlyFull()) {
             return "a node's disk is nearly full";
         }
@@ -228,6 +237,6 @@ public final class ShardAdmission {
         if (leader.backlogMs() > PendingWrites.STALL_MS) {
             return Answer.AT_CAPACITY;
         }
-        return memory.hasRoomFor(work) ? caps.reached(work) : "open payments fill the shard's share of memory";
+        return memory.hasRoomFor(work, gateway) ? caps.reached(work) : NO_MEMORY;
     }
 }

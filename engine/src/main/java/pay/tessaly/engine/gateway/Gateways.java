@@ -7,6 +7,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.engine.admission.GatewayBudget;
 import pay.tessaly.engine.metrics.Meters;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.money.checkout.Checkout;
@@ -80,6 +81,13 @@ public final class Gateways {
             made.add(maker.apply(made.size()));
         }
         return made.get(place);
+    }
+
+    /** By place. */
+    public List<GatewayBudget> budgets() {
+        return IntStream.range(0, roster().count())
+                .mapToObj(place -> at(place).budget())
+                .toList();
     }
 
     /** @param owner the checkout, or a payout's seller */

@@ -39,7 +39,7 @@ public final class ShoppersByGateway {
 
     private WaitingShoppers at(GatewayScheduler gateway) {
         return byPlace.computeIfAbsent(
-                gateway.place(), _ -> new WaitingShoppers(orchestrator, dispatcher, gateway, mustWait));
+                gateway.place(), _ -> new WaitingShoppers(orchestrator, dispatcher, gateway, memory, mustWait));
     }
 
     public void changed(Checkout checkout) {
@@ -50,14 +50,14 @@ public final class ShoppersByGateway {
 
     public void shopperReturned(String id) {
         Checkout idle = orchestrator.findIdle(id);
-        if (idle != null && memory.takeForReturnOf(idle)) {
+        if (idle != null) {
             of(idle).shopperReturned(id);
         }
     }
 
     private void calledBack(Outcome outcome, long fingerprint, GatewaySet signers) {
         Checkout idle = orchestrator.findIdle(outcome.ref().owner());
-        if (idle == null || !signers.has(dispatcher.gateways().of(idle).place()) || !memory.takeForReturnOf(idle)) {
+        if (idle == null || !signers.has(dispatcher.gateways().of(idle).place())) {
             return;
         }
         if (signers.overlaps(idle.abandoned())) {
@@ -68,14 +68,16 @@ public final class ShoppersByGateway {
         }
     }
 
-    public int unreadCount() {
-        return byPlace.values().stream().mapToInt(WaitingShoppers::unreadCount).sum();
+    public int gatewayCount() {
+        return dispatcher.gateways().roster().count();
     }
 
-    public int unansweredCount() {
-        return byPlace.values().stream()
-                .mapToInt(WaitingShoppers::unansweredCount)
-                .sum();
+    public int unreadCount(int place) {
+        return at(dispatcher.gateways().at(place)).unreadCount();
+    }
+
+    public int unansweredCount(int place) {
+        return at(dispatcher.gateways().at(place)).unansweredCount();
     }
 
     public void end() {

@@ -14,7 +14,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.engine.admission.Crowd;
 import pay.tessaly.engine.admission.GatewayBudget;
+import pay.tessaly.engine.admission.MemoryRoom;
 import pay.tessaly.engine.admission.Priority;
+import pay.tessaly.engine.admission.Work;
 import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Challenges;
 import pay.tessaly.money.checkout.Checkout;
@@ -58,6 +60,7 @@ public final class WaitingShoppers {
     private final Orchestrator orchestrator;
     private final CallDispatcher dispatcher;
     private final GatewayScheduler scheduler;
+    private final MemoryRoom memory;
     private final Predicate<String> mustWait;
     private final Set<Attempt> due = new HashSet<>();
 
@@ -101,13 +104,15 @@ public final class WaitingShoppers {
 
     private record LastLook(Attempt attempt, int failures, int useless, Runnable giveUp) {}
 
-    private record Wait(Attempt attempt, GatewayCall call, Challenge challenge) {}
+    private record Wait(Attempt attempt, GatewayCall call, Challenge challenge, int bytes) {}
 
     WaitingShoppers(
             Orchestrator orchestrator,
             CallDispatcher dispatcher,
             GatewayScheduler scheduler,
+            MemoryRoom memory,
             Predicate<String> mustWait) {
+        this.memory = memory;
         this.scheduler = scheduler;
         this.orchestrator = orchestrator;
         this.dispatcher = dispatcher;
@@ -309,7 +314,9 @@ public final class WaitingShoppers {
             return;
         }
         if (gateway().makes(wait.call, fingerprint, wait.challenge.operation().equals(outcome.operation()))) {
-            dispatcher.leader().propose(Command.settle(outcome.about(wait.call.ref())));
+            if (takeRoom(wait)) {
+                dispatcher.leader().propose(Command.settle(outcome.about(wait.call.ref())));
+            }
         } else {
             scheduler.mismatchedCallback(outcome.ref());
         }
@@ -325,14 +332,22 @@ public final class WaitingShoppers {
         long askedMs = dispatcher.loop().nowMs();
         gateway().read(wait.call, wait.challenge.operation(), answer -> {
             scheduler.observeRead(Priority.SHOPPER_READ, answer, askedMs);
-            if (passedInTime(wait, answer) && answer instanceof GatewayResult.Decided passed) {
+            if (passedInTime(wait, answer) && answer instanceof GatewayResult.Decided passed && takeRoom(wait)) {
                 Outcome hold = passed.toOutcome(wait.call.ref()).readableAt(dispatcher.level());
                 dispatcher.commit(new CheckoutCommand.PassedInTime(attempt.id, hold.captureBeforeMs()));
-            } else if (answer instanceof GatewayResult.Decided decided && !decided.succeeded()) {
+            } else if (answer instanceof GatewayResult.Decided decided && !decided.succeeded() && takeRoom(wait)) {
                 dispatcher.commit(Command.settle(decided.toOutcome(wait.call.ref())));
             }
             dispatcher.leader().ifLeading(() -> then.accept(dispatcher.mayCall() ? answer : null));
         });
+    }
+
+    /**
+     * No room is kept for a checkout that waits on disk, since most of a crowd may have walked away. It is taken as the wait ends, however long
+     * the read took. Without room the news is dropped, and the read that falls due finds it.
+     */
+    private boolean takeRoom(Wait wait) {
+        return orchestrator.isInMemory(wait.attempt.id) || memory.takeToWake(Work.SHOPPER, wait.bytes, budget());
     }
 
     private boolean readInVain(String id, Consumer<Boolean> then) {
@@ -381,7 +396,8 @@ public final class WaitingShoppers {
         return new Wait(
                 new Attempt(checkout),
                 new GatewayCall(ref, checkout.gateway(), 0, order.cardTotal(), order.currency(), "", holding),
-                challenge);
+                challenge,
+                checkout.mostBytes());
     }
 
     private void enqueue(Priority priority, Runnable send) {

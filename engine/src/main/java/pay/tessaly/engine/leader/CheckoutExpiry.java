@@ -2,12 +2,12 @@ package pay.tessaly.engine.leader;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.host.Slices;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -21,11 +21,17 @@ import pay.tessaly.money.checkout.Challenge;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.checkout.Orchestrator;
+import pay.tessaly.money.checkout.Waking;
+import pay.tessaly.money.saga.SagaBytes;
+import pay.tessaly.money.saga.WakeQueue;
 
 /**
  * A leader's part in timing checkouts out. A million holds may end in one second, so they are woken from the history a
  * few at a time, and voided with what the gateway can spare. Nothing here needs saving: a woken hold stays in memory,
  * where the next leader finds it.
+ *
+ * <p>Each gateway's checkouts are woken and counted apart, since they stay in memory while it is down. Only one that was woken within
+ * those bounds is timed out here.
  */
 final class CheckoutExpiry {
     private static final long SCAN_EVERY_MS = 1000;
@@ -39,7 +45,7 @@ final class CheckoutExpiry {
     /** Waking keeps this far ahead of the reads. */
     private static final int MAX_UNREAD = 1000;
 
-    /** Bounds the holds that are awake only to be voided. */
+    /** Bounds the holds that are awake only to be voided. Each gateway has an equal part of this and the next two. */
     private static final int MAX_UNVOIDED = 10_000;
 
     /** Those whose void or last read the gateway keeps waiting hold nothing up, short of half the shard's open checkouts. */
@@ -59,10 +65,9 @@ final class CheckoutExpiry {
     private final EarlyCaptures earlyCaptures;
     private final MemoryRoom memory;
     private final BackgroundPace pace;
-    private final Set<String> expired = new LinkedHashSet<>();
 
-    /** Those whose latest payment attempt is being given up. A decline may come first, and the next card then has its own time. */
-    private final Set<String> voiding = new HashSet<>();
+    /** By {@link Checkout#place}. */
+    private final List<EndingCheckouts> endings = new ArrayList<>();
 
     /** Checkouts that may have become idle before the shard could park them. */
     private final ArrayDeque<String> unparked = new ArrayDeque<>();
@@ -95,15 +100,26 @@ final class CheckoutExpiry {
         pace = new BackgroundPace(loop, leader);
     }
 
+    private EndingCheckouts endingAt(int place) {
+        while (endings.size() <= place) {
+            endings.add(new EndingCheckouts());
+        }
+        return endings.get(place);
+    }
+
+    /** One that a change has parked again has a new entry in its index, and so waits for its turn. */
     void changed(Checkout checkout) {
         shoppers.changed(checkout);
-        if (!voiding.isEmpty() && (checkout.isFinal() || checkout.awaitsMethod())) {
-            voiding.remove(checkout.key());
+        String id = checkout.key();
+        EndingCheckouts ending = endingAt(checkout.place());
+        boolean isDue = checkout.isIdle() && hasExpired(checkout) && orchestrator.isInMemory(id);
+        // A decline may come before the void, and the next card then has its own time.
+        if (ending.contains(id)
+                && (checkout.awaitsMethod() || !orchestrator.isInMemory(id) || (!isDue && ending.isUnvoided(id)))) {
+            ending.remove(id);
         }
-        if (checkout.isIdle() && hasExpired(checkout)) {
+        if (isDue) {
             fellDue(checkout);
-        } else if (!expired.isEmpty()) {
-            expired.remove(checkout.key());
         }
     }
 
@@ -115,8 +131,8 @@ final class CheckoutExpiry {
             if (!mustWait.test(idle.key())) {
                 expire(idle.key());
             }
-        } else if (challenge == null || expired.contains(idle.key()) || voiding.contains(idle.key())) {
-            expired.add(idle.key());
+        } else if (challenge == null || endingAt(idle.place()).contains(idle.key())) {
+            endingAt(idle.place()).queue(idle);
         } else if (challenge.hasExpired(loop.wallMs())) {
             shoppers.of(idle).lookLast(idle, () -> giveUp(idle.key()));
         } else {
@@ -126,7 +142,7 @@ final class CheckoutExpiry {
 
     /** A shopper's void is owed within the minute, so it waits for nothing to be spare. */
     private void giveUp(String id) {
-        if (isIdle(id) && !mustWait.test(id)) {
+        if (orchestrator.isInMemory(id) && isIdle(id) && !mustWait.test(id)) {
             startVoid(id);
         }
     }
@@ -152,9 +168,7 @@ final class CheckoutExpiry {
         if (loop.nowMs() >= nextScanMs) {
             scanMemory();
         }
-        if (!expired.isEmpty()) {
-            voidSome();
-        }
+        List.copyOf(endings).forEach(this::voidSome);
         if (!listedUnparked) {
             listedUnparked = true;
             unparked.addAll(orchestrator.undecidedCheckouts());
@@ -173,7 +187,9 @@ final class CheckoutExpiry {
 
     /** It may have changed since it was listed. */
     private void scan(String id) {
-        if (expired.contains(id) || !leader.holdsLease() || !orchestrator.isInMemory(id)) {
+        if (endings.stream().anyMatch(each -> each.isUnvoided(id))
+                || !leader.holdsLease()
+                || !orchestrator.isInMemory(id)) {
             return;
         }
         if (orchestrator.find(id) instanceof Checkout checkout && checkout.isIdle()) {
@@ -189,8 +205,11 @@ final class CheckoutExpiry {
         return orchestrator.find(id) instanceof Checkout checkout && checkout.isIdle();
     }
 
-    private void voidSome() {
-        List<String> ready = expired.stream()
+    private void voidSome(EndingCheckouts ending) {
+        if (ending.unvoidedCount() == 0) {
+            return;
+        }
+        List<String> ready = ending.unvoided()
                 .filter(mustWait.negate())
                 .limit(MAX_VOIDS_A_TICK)
                 .toList();
@@ -200,9 +219,10 @@ final class CheckoutExpiry {
     }
 
     private void startVoid(String id) {
-        expired.remove(id);
-        voiding.add(id);
-        expire(id);
+        if (orchestrator.find(id) instanceof Checkout checkout) {
+            endingAt(checkout.place()).startVoid(checkout);
+            expire(id);
+        }
     }
 
     private void expire(String id) {
@@ -211,42 +231,60 @@ final class CheckoutExpiry {
     }
 
     private void step() {
-        boolean challenges = mayWakeChallenges();
-        boolean holds = mayWakeHolds();
-        stepping = (challenges || holds || !unparked.isEmpty()) && pace.takeStep();
+        List<Waking> wakes = orchestrator.parkedHolds().dueQueues(loop.wallMs()).stream()
+                .map(this::wakingOf)
+                .filter(Objects::nonNull)
+                .toList();
+        stepping = (!wakes.isEmpty() || !unparked.isEmpty()) && pace.takeStep();
         if (!stepping) {
             return;
         }
-        if (challenges) {
-            leader.propose(new CheckoutCommand.WakeDue(true, DEADLINES_A_STEP));
-        }
-        if (holds) {
-            leader.propose(new CheckoutCommand.WakeDue(false, DEADLINES_A_STEP));
-        } else {
+        wakes.forEach(each -> leader.propose(new CheckoutCommand.WakeDue(each)));
+        if (wakes.stream().allMatch(wake -> wake.queue().urgent())) {
             parkSome();
         }
         leader.later(STEP_EVERY_MS, this::step);
     }
 
-    private boolean mayWakeChallenges() {
-        return orchestrator.parkedHolds().nextDueMs(true) <= loop.wallMs()
-                && shoppers.unreadCount() < MAX_UNREAD
-                && expired.size() + endingCount() < MAX_ENDING_FOR_CHALLENGES
-                && memory.hasRoomFor(Work.SHOPPER);
+    /** Null if the queue must wait. A mixed one that brings checkouts into memory waits for every gateway. */
+    private @Nullable Waking wakingOf(WakeQueue queue) {
+        if (queue.isMixed()) {
+            boolean mayWake = orchestrator.parkedHolds().isOnlySorted(queue)
+                    || IntStream.range(0, shoppers.gatewayCount())
+                            .allMatch(place -> limitsAt(place, queue.urgent()) != null);
+            return mayWake ? new Waking(queue, DEADLINES_A_STEP, SagaBytes.Limits.NONE) : null;
+        }
+        SagaBytes.Limits limits = limitsAt(queue.place(), queue.urgent());
+        return limits == null ? null : new Waking(queue, DEADLINES_A_STEP, limits);
+    }
+
+    /** Null unless more of this gateway's challenges, or of its holds, may be woken now. */
+    private SagaBytes.@Nullable Limits limitsAt(int place, boolean urgent) {
+        SagaBytes bytes = orchestrator.bytesOfCheckouts();
+        SagaBytes.Limits limits = urgent
+                ? memory.limitsFor(Work.SHOPPER, place)
+                : bytes.within(
+                        memory.limitsFor(Work.EXPIRY, place),
+                        place,
+                        Math.max(0, memory.bytesForEnding() - endingAt(place).bytes()));
+        return bytes.hasRoom(place, limits) && (urgent ? hasFewChallenges(place) : hasFewHolds(place)) ? limits : null;
+    }
+
+    private boolean hasFewChallenges(int place) {
+        return shoppers.unreadCount(place) < MAX_UNREAD
+                && endingAt(place).unvoidedCount() + endingCount(place)
+                        < MAX_ENDING_FOR_CHALLENGES / shoppers.gatewayCount();
     }
 
     /** Their index also has the challenges that were parked below V0_4, so it can't ignore the reads altogether. */
-    private boolean mayWakeHolds() {
-
-        return orchestrator.parkedHolds().nextDueMs(false) <= loop.wallMs()
-                && shoppers.unreadCount() < MAX_UNVOIDED
-                && expired.size() < MAX_UNVOIDED
-                && endingCount() < MAX_ENDING
-                && memory.hasRoomFor(Work.EXPIRY);
+    private boolean hasFewHolds(int place) {
+        return shoppers.unreadCount(place) < MAX_UNVOIDED
+                && endingAt(place).unvoidedCount() < MAX_UNVOIDED / shoppers.gatewayCount()
+                && endingCount(place) < MAX_ENDING / shoppers.gatewayCount();
     }
 
-    private int endingCount() {
-        return voiding.size() + shoppers.unansweredCount();
+    private int endingCount(int place) {
+        return endingAt(place).voidingCount() + shoppers.unansweredCount(place);
     }
 
     private void parkSome() {

@@ -323,22 +323,30 @@ public final class CheckoutLeader extends SagaLeader {
             return null;
         }
         if (action == CheckoutCommand.Action.CAPTURE) {
-            expiry.beforeCapture(id);
-            return admission.capture(checkout, budgetFor(checkout));
+            return expireIfAdmitted(id, admission.capture(checkout, budgetFor(checkout)));
         }
         return checkout.phase() == Checkout.Phase.HELD ? admission.cancel(checkout, budgetFor(checkout)) : null;
     }
 
-    /** A repeat gets through, and so does a cancel that leaves the hold in place. */
+    /** A repeat gets through. */
     private @Nullable Answer admitLeg(String id, String seller, boolean captures) {
         if (!(orchestrator.find(id) instanceof Checkout checkout && checkout.awaitsCallOn(seller))) {
             return null;
         }
         if (captures) {
-            expiry.beforeCapture(id);
-            return admission.captureLeg(checkout, budgetFor(checkout));
+            return expireIfAdmitted(id, admission.captureLeg(checkout, budgetFor(checkout)));
         }
-        return checkout.waitingLegs().size() == 1 ? admission.cancel(checkout, budgetFor(checkout)) : null;
+        return checkout.waitingLegs().size() == 1
+                ? admission.cancel(checkout, budgetFor(checkout))
+                : admission.cancelOneOfSeveralLegs(checkout, budgetFor(checkout));
+    }
+
+    /** A hold that has expired comes into memory for its void, in the room that was taken for its capture. */
+    private @Nullable Answer expireIfAdmitted(String id, @Nullable Answer refusal) {
+        if (refusal == null) {
+            expiry.beforeCapture(id);
+        }
+        return refusal;
     }
 
     @Override

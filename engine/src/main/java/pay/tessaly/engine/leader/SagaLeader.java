@@ -77,7 +77,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
                 leader,
                 context.history(),
                 context.shard().kind().equals(ShardKinds.CHECKOUT));
-        memory = new MemoryRoom(reactor.loop(), leader, sagas, context::heapOfAReplica);
+        memory = new MemoryRoom(reactor.loop(), leader, sagas, context::heapOfAReplica, context.gateways()::budgets);
         admission = new ShardAdmission(reactor.loop(), leader, this::capReached, memory, sagas::level);
         placement = new OrderPlacement(context.gateways(), admission, reactor.loop());
         commits = context.meters().steps().commits(context.shard().kind());

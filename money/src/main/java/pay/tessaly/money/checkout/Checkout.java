@@ -119,6 +119,9 @@ public final class Checkout implements Saga {
     /** Not stored. It is 0 unless the amounts were filled in as the checkout was read. */
     private int versionOnceRestated;
 
+    /** Not stored. See {@link #takeFormerPlace}. */
+    private int formerPlace;
+
     Checkout(String id, Order order, Text keyName, String actor, CheckoutSteps steps, long createdAtMs) {
         this.id = id;
         this.order = order;
@@ -126,6 +129,7 @@ public final class Checkout implements Saga {
         this.actor = actor;
         this.steps = steps;
         this.createdAtMs = createdAtMs;
+        formerPlace = place();
     }
 
     static Checkout start(String id, Order order, Origin asked, boolean oneCapture, Context context) {
@@ -377,6 +381,19 @@ public final class Checkout implements Saga {
     @Override
     public boolean isUrgent() {
         return awaitsShopper() || awaitsMethod();
+    }
+
+    /** One that has no gateway recorded counts for the first. Unless a release before 0.5 made it, that is where it is. */
+    @Override
+    public int place() {
+        return Math.max(steps.gateway.number() - 1, 0);
+    }
+
+    @Override
+    public int takeFormerPlace() {
+        int former = formerPlace;
+        formerPlace = place();
+        return former;
     }
 
     @Override

@@ -33,6 +33,7 @@ public sealed interface CheckoutCommand extends Command {
     int WAKE_DUE = 20;
     int PARK = 21;
     int WAKE_URGENT = 22;
+    int WAKE_AT_GATEWAY = 23;
     int CAPTURE_LEG = 30;
     int CANCEL_LEG = 31;
     int REFUND_ALL = 60;
@@ -489,20 +490,16 @@ public sealed interface CheckoutCommand extends Command {
         }
     }
 
-    /**
-     * Brings parked checkouts whose time is up into memory, looking at this many deadlines at most.
-     *
-     * @param urgent those that wait for their shoppers, and not the holds
-     */
-    record WakeDue(boolean urgent, int limit) implements CheckoutCommand {
+    /** Brings parked checkouts whose time is up into memory. */
+    record WakeDue(Waking waking) implements CheckoutCommand {
         @Override
         public FeatureLevel since() {
-            return urgent ? FeatureLevel.V0_4 : FeatureLevel.V0_3;
+            return waking.since();
         }
 
         @Override
         public void write(Encoder out) {
-            out.number(urgent ? WAKE_URGENT : WAKE_DUE).number(limit);
+            waking.write(out);
         }
     }
 
@@ -588,7 +585,7 @@ public sealed interface CheckoutCommand extends Command {
             case DIVIDE_AT_VERSION -> new Divide(in.text(), in.text(), in.list(LegShare::read), in.number());
             case ALLOCATE -> new Allocate(ChargebackAllocation.read(in));
             case POSTED -> new Posted(in.count(), in.number());
-            case WAKE_DUE, WAKE_URGENT -> new WakeDue(tag == WAKE_URGENT, in.count());
+            case WAKE_DUE, WAKE_URGENT, WAKE_AT_GATEWAY -> new WakeDue(Waking.read(tag, in));
             case PARK -> new Park(in.list(Decoder::text));
             case CAPTURED -> Captured.read(in);
             default -> throw MalformedException.unknown("checkout command", tag);

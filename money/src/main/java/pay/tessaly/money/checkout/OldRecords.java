@@ -36,7 +36,7 @@ public final class OldRecords implements ShardHistory.Evictable {
         isFilling = shard.ownership().isFilling();
         ParkedSagas parked = shard.parkedHolds();
         keysLeave = shard.level().atLeast(FeatureLevel.V0_7);
-        nextDueMs = Math.min(parked.nextDueMs(false), parked.nextDueMs(true));
+        nextDueMs = parked.nextDueMs();
         deadlinePages = parked.pagesInUse();
         beingRefunded = shard.openRefunds().stream()
                 .map(refund -> Saga.ownerOf(refund.key()))

@@ -28,11 +28,13 @@ import pay.tessaly.money.saga.Ownership;
 import pay.tessaly.money.saga.ParkedSagas;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.SagaBytes;
 import pay.tessaly.money.saga.SagaStateMachine;
 import pay.tessaly.money.saga.Sagas;
 import pay.tessaly.money.saga.SpoiledKeys;
 import pay.tessaly.money.saga.Stored;
 import pay.tessaly.money.saga.Verdict;
+import pay.tessaly.money.saga.WakeQueue;
 
 /** One checkout shard: it hands each command to the saga that it concerns. */
 public final class Orchestrator implements SagaStateMachine, Part {
@@ -127,8 +129,8 @@ public final class Orchestrator implements SagaStateMachine, Part {
             case CheckoutCommand.PassedInTime passed -> challenges.passedInTime(passed, context);
             case CheckoutCommand.Undo(String id, Checkout.Reason reason) ->
                 change(id, checkout -> CheckoutSignals.cancel(checkout, reason, context), context);
-            case CheckoutCommand.WakeDue(boolean urgent, int limit) -> {
-                checkouts.wakeDue(urgent, nowMs, limit, ownership::owns, context.effects());
+            case CheckoutCommand.WakeDue(Waking(WakeQueue queue, int limit, SagaBytes.Limits room)) -> {
+                checkouts.wakeDue(queue, nowMs, limit, room, ownership::owns, context.effects());
                 yield Verdict.OK;
             }
             case CheckoutCommand.Park(List<String> ids) -> {
@@ -373,8 +375,8 @@ public final class Orchestrator implements SagaStateMachine, Part {
     }
 
     @Override
-    public long mostBytesOfCheckouts() {
-        return checkouts.mostBytes();
+    public SagaBytes bytesOfCheckouts() {
+        return checkouts.bytes();
     }
 
     @Override
@@ -493,6 +495,9 @@ public final class Orchestrator implements SagaStateMachine, Part {
         }
         if (next.atLeast(FeatureLevel.V0_4)) {
             checkouts.parked().keepUrgentApart();
+        }
+        if (next.atLeast(FeatureLevel.V0_8)) {
+            checkouts.parked().keepGatewaysApart();
         }
         level = next;
     }

@@ -7,7 +7,11 @@ import java.util.stream.LongStream;
 /** The pages that some {@link DeadlineIndex deadline indexes} had yet to use up at one moment. Any other may leave the disk. */
 public record PagesInUse(LongSet positions) {
     public static PagesInUse of(LongStream pages, LongStream others) {
-        return new PagesInUse(LongOpenHashSet.toSet(LongStream.concat(pages, others)));
+        return of(LongStream.concat(pages, others));
+    }
+
+    static PagesInUse of(LongStream pages) {
+        return new PagesInUse(LongOpenHashSet.toSet(pages));
     }
 
     public boolean has(long position) {

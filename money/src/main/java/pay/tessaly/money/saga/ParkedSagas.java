@@ -2,10 +2,10 @@ package pay.tessaly.money.saga;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
@@ -21,7 +21,7 @@ import pay.tessaly.base.ShardHistory;
  * dropped when it falls due; if it is parked again, it gets another.
  *
  * <p>An index is woken in order, so {@link Saga#isUrgent urgent} sagas have one of their own, where no backlog of the
- * others is ahead of them.
+ * others is ahead of them. So has each gateway, whose sagas can't be woken while it is down.
  */
 public final class ParkedSagas implements Encodable {
     /** As the start of a visit, the newest record. As the start of the next, that there is none. */
@@ -31,15 +31,15 @@ public final class ParkedSagas implements Encodable {
     private static final int MAX_VISITED = 500;
 
     private final ShardHistory history;
-    private final DeadlineIndex deadlines;
-    private final DeadlineIndex urgentDeadlines;
+    private final SortedMap<WakeQueue, DeadlineIndex> indexes = new TreeMap<>();
     private boolean keepsUrgentApart;
+    private boolean keepsGatewaysApart;
     private long count;
 
     ParkedSagas(ShardHistory history) {
         this.history = history;
-        deadlines = new DeadlineIndex(history);
-        urgentDeadlines = new DeadlineIndex(history);
+        // Writing an image then changes nothing.
+        List.of(false, true).forEach(urgent -> indexes.put(WakeQueue.mixed(urgent), new DeadlineIndex(history)));
     }
 
     /** From now on the binary form has both indexes. An urgent saga that is in the common one moves when it is next parked. */
@@ -47,8 +47,18 @@ public final class ParkedSagas implements Encodable {
         keepsUrgentApart = true;
     }
 
-    private DeadlineIndex index(boolean urgent) {
-        return urgent ? urgentDeadlines : deadlines;
+    /** From now on the binary form has the gateways' indexes. A saga that is in a mixed one moves when it falls due. */
+    public void keepGatewaysApart() {
+        keepsGatewaysApart = true;
+    }
+
+    /** Whether a saga of this queue that falls due is only parked again, in its gateway's. That takes no memory. */
+    public boolean isOnlySorted(WakeQueue queue) {
+        return keepsGatewaysApart && queue.isMixed();
+    }
+
+    private DeadlineIndex index(WakeQueue queue) {
+        return indexes.computeIfAbsent(queue, _ -> new DeadlineIndex(history));
     }
 
     public long count() {
@@ -57,20 +67,36 @@ public final class ParkedSagas implements Encodable {
 
     /** At most this many of them are urgent. It counts the entries that are left behind too. */
     public long mostUrgent() {
-        return Math.min(count, urgentDeadlines.size());
+        return Math.min(
+                count,
+                indexes.entrySet().stream()
+                        .mapToLong(
+                                each -> each.getKey().urgent() ? each.getValue().size() : 0)
+                        .sum());
     }
 
-    /** No saga of that index is due before this. */
-    public long nextDueMs(boolean urgent) {
-        return index(urgent).nextDueMs();
+    /** No saga is due before this. */
+    public long nextDueMs() {
+        return indexes.values().stream().mapToLong(DeadlineIndex::nextDueMs).reduce(Long.MAX_VALUE, Math::min);
+    }
+
+    public List<WakeQueue> dueQueues(long nowMs) {
+        return indexes.keySet().stream().filter(queue -> isDue(queue, nowMs)).toList();
+    }
+
+    boolean isDue(WakeQueue queue, long nowMs) {
+        DeadlineIndex index = indexes.get(queue);
+        return index != null && index.nextDueMs() <= nowMs;
     }
 
     public PagesInUse pagesInUse() {
-        return PagesInUse.of(deadlines.pages(), urgentDeadlines.pages());
+        return PagesInUse.of(indexes.values().stream().flatMapToLong(DeadlineIndex::pages));
     }
 
     void park(Saga saga, int kind) {
-        index(keepsUrgentApart && saga.isUrgent()).add(saga.dueMs(), history.append(kind, saga.key(), saga));
+        boolean urgent = keepsUrgentApart && saga.isUrgent();
+        index(keepsGatewaysApart ? new WakeQueue(saga.place(), urgent) : WakeQueue.mixed(urgent))
+                .add(saga.dueMs(), history.append(kind, saga.key(), saga));
         count++;
     }
 
@@ -85,9 +111,9 @@ public final class ParkedSagas implements Encodable {
      * go on with the page that this returns until it is that again.
      */
     public long forEachOn(long page, Consumer<ShardHistory.Item> action) {
-        deadlines.forEachOn(page, position -> visitUnlessHidden(position, action));
-        urgentDeadlines.forEachOn(page, position -> visitUnlessHidden(position, action));
-        return LongStream.concat(deadlines.pageAfter(page).stream(), urgentDeadlines.pageAfter(page).stream())
+        indexes.values().forEach(index -> index.forEachOn(page, position -> visitUnlessHidden(position, action)));
+        return indexes.values().stream()
+                .flatMapToLong(index -> index.pageAfter(page).stream())
                 .min()
                 .orElse(DeadlineIndex.NO_PAGE);
     }
@@ -99,8 +125,8 @@ public final class ParkedSagas implements Encodable {
      */
     public long visitBefore(long before, Predicate<String> visitor) {
         long end = before == NO_POSITION ? Long.MAX_VALUE : before;
-        List<Long> positions = Stream.concat(
-                        deadlines.lastBefore(end, MAX_VISITED), urgentDeadlines.lastBefore(end, MAX_VISITED))
+        List<Long> positions = indexes.values().stream()
+                .flatMap(index -> index.lastBefore(end, MAX_VISITED))
                 .sorted(Comparator.reverseOrder())
                 .limit(MAX_VISITED)
                 .toList();
@@ -128,8 +154,8 @@ public final class ParkedSagas implements Encodable {
      * @param isWanted no other key is looked up. Its last record may be a parked one that was due sooner, and has left the disk
      */
     void takeDue(
-            boolean urgent, long nowMs, int limit, Predicate<String> isWanted, Consumer<ShardHistory.Item> action) {
-        index(urgent).takeDue(nowMs, limit, position -> {
+            WakeQueue queue, long nowMs, int limit, Predicate<String> isWanted, Consumer<ShardHistory.Item> action) {
+        index(queue).takeDue(nowMs, limit, position -> {
             ShardHistory.Item record = history.readIfAtHand(position);
             if (record != null && isWanted.test(record.key()) && !isHidden(record)) {
                 action.accept(record);
@@ -156,17 +182,26 @@ public final class ParkedSagas implements Encodable {
 
     @Override
     public void write(Encoder out) {
-        deadlines.write(out.number(count));
+        index(WakeQueue.mixed(false)).write(out.number(count));
         if (keepsUrgentApart) {
-            urgentDeadlines.write(out);
+            index(WakeQueue.mixed(true)).write(out);
+        }
+        if (keepsGatewaysApart) {
+            out.list(indexes.keySet().stream().filter(queue -> !queue.isMixed()).toList(), (queue, to) -> {
+                queue.write(to);
+                index(queue).write(to);
+            });
         }
     }
 
     void load(Decoder in) {
         count = in.number();
-        deadlines.load(in);
+        index(WakeQueue.mixed(false)).load(in);
         if (keepsUrgentApart) {
-            urgentDeadlines.load(in);
+            index(WakeQueue.mixed(true)).load(in);
+        }
+        for (int left = keepsGatewaysApart ? in.count() : 0; left > 0; left--) {
+            index(WakeQueue.read(in)).load(in);
         }
     }
 }

@@ -38,6 +38,16 @@ public interface Saga extends Encodable, Reply {
         return false;
     }
 
+    /** The gateway whose part of the shard's memory it takes, counted from 0. */
+    default int place() {
+        return 0;
+    }
+
+    /** The {@link #place} that it had when it was read, or at the last such call. Only its store may ask. */
+    default int takeFormerPlace() {
+        return place();
+    }
+
     /** The kind of its record, if it is parked now. */
     default int parkedKind() {
         return Stored.PARKED;

@@ -27,12 +27,11 @@ public interface SagaStateMachine {
 
     void forEachOpenSaga(Consumer<Saga> action);
 
-    /** See {@link Sagas#mostBytes}. */
-    default long mostBytesOfCheckouts() {
-        return 0;
+    default SagaBytes bytesOfCheckouts() {
+        return new SagaBytes();
     }
 
-    /** The same for its refunds or payouts. */
+    /** See {@link Sagas#mostBytes}. It is that of its refunds or payouts. */
     long mostBytesOfTransfers();
 
     SpoiledKeys spoiledKeys();

@@ -26,14 +26,17 @@ import pay.tessaly.base.Text;
 public final class Sagas<S extends Saga> implements Encodable {
     private static final int PACK_ABOVE = 256;
 
+    /** Waking looks at its limits after this many deadlines, since each look may cost the read of a page. */
+    private static final int WAKE_AT_ONCE = 8;
+
     private final Map<String, S> active = new LinkedHashMap<>();
     private final PackedMap packed = new PackedMap();
     private final ParkedSagas parked;
     private final ShardHistory history;
     private final int kind;
     private final BiFunction<String, Decoder, S> reader;
+    private final SagaBytes bytes = new SagaBytes();
     private boolean parks;
-    private long mostBytes;
 
     /** Completes the sagas that were written to the history before this position, by a release that kept less in them. */
     private Consumer<S> completeOld = _ -> {};
@@ -84,9 +87,9 @@ public final class Sagas<S extends Saga> implements Encodable {
         if (saga != null) {
             return saga;
         }
-        Decoder bytes = packed.get(key);
-        if (bytes != null) {
-            return Reply.of(bytes::copyRest);
+        Decoder form = packed.get(key);
+        if (form != null) {
+            return Reply.of(form::copyRest);
         }
         ShardHistory.Item item = history.find(key);
         if (item == null) {
@@ -97,8 +100,8 @@ public final class Sagas<S extends Saga> implements Encodable {
 
     /** It leaves out parked sagas, which have no call or entry under way. */
     public @Nullable S findOpen(String key) {
-        Decoder bytes = packed.get(key);
-        return bytes == null ? active.get(key) : reader.apply(key, bytes);
+        Decoder form = packed.get(key);
+        return form == null ? active.get(key) : reader.apply(key, form);
     }
 
     /** @param subjects gives the key that a command will look up, or an empty one */
@@ -149,7 +152,12 @@ public final class Sagas<S extends Saga> implements Encodable {
 
     /** The sum of {@link Saga#mostBytes}, without the parked ones. */
     public long mostBytes() {
-        return mostBytes;
+        return bytes.all();
+    }
+
+    /** It follows every change. */
+    public SagaBytes bytes() {
+        return bytes;
     }
 
     /** The open sagas that are neither packed nor parked. */
@@ -166,18 +174,35 @@ public final class Sagas<S extends Saga> implements Encodable {
     }
 
     /**
-     * Brings the parked sagas of one index whose time is up into memory. It looks at {@code limit} deadlines at most.
+     * Brings the parked sagas of one index whose time is up into memory. It looks at {@code limit} deadlines at most, and stops
+     * when their gateway has no room.
      *
      * @param isOwn leaves out those that a split has taken away, whose deadlines are still here
      */
-    public void wakeDue(boolean urgent, long nowMs, int limit, Predicate<String> isOwn, Effects effects) {
-        parked.takeDue(urgent, nowMs, limit, key -> !isInMemory(key) && isOwn.test(key), item -> {
-            S saga = reader.apply(item.key(), item.value());
-            active.put(item.key(), saga);
-            mostBytes += saga.mostBytes();
-            parked.countWoken();
+    public void wakeDue(
+            WakeQueue queue, long nowMs, int limit, SagaBytes.Limits room, Predicate<String> isOwn, Effects effects) {
+        Predicate<String> isWanted = key -> !isInMemory(key) && isOwn.test(key);
+        Consumer<ShardHistory.Item> wake = item -> wake(reader.apply(item.key(), item.value()), queue, effects);
+        if (queue.isMixed()) {
+            parked.takeDue(queue, nowMs, limit, isWanted, wake);
+            return;
+        }
+        for (int left = limit;
+                left > 0 && parked.isDue(queue, nowMs) && bytes.hasRoom(queue.place(), room);
+                left -= WAKE_AT_ONCE) {
+            parked.takeDue(queue, nowMs, Math.min(left, WAKE_AT_ONCE), isWanted, wake);
+        }
+    }
+
+    private void wake(S saga, WakeQueue queue, Effects effects) {
+        parked.countWoken();
+        if (parked.isOnlySorted(queue)) {
+            parked.park(saga, Stored.PARKED);
+        } else {
+            active.put(saga.key(), saga);
+            bytes.add(saga.place(), saga.mostBytes());
             effects.changed(saga);
-        });
+        }
     }
 
     /** Parks a saga that became idle before {@link #startParking}. */
@@ -244,8 +269,10 @@ public final class Sagas<S extends Saga> implements Encodable {
     private void store(S saga, boolean isNew) {
         boolean onDisk = saga.isFinal() || (parks && saga.isIdle());
         boolean wasInMemory = onDisk ? evict(saga) : keep(saga);
-        if (!onDisk && !wasInMemory) {
-            mostBytes += saga.mostBytes();
+        int formerPlace = saga.takeFormerPlace();
+        if (!onDisk && (!wasInMemory || formerPlace != saga.place())) {
+            bytes.add(saga.place(), saga.mostBytes());
+            bytes.add(formerPlace, wasInMemory ? -saga.mostBytes() : 0);
         }
         if (!wasInMemory && !isNew && parked.contains(saga.key())) {
             parked.countWoken();
@@ -260,7 +287,9 @@ public final class Sagas<S extends Saga> implements Encodable {
     /** Returns whether it was in memory. */
     private boolean evict(S saga) {
         boolean wasInMemory = active.remove(saga.key()) != null || packed.remove(saga.key());
-        mostBytes -= wasInMemory ? saga.mostBytes() : 0;
+        if (wasInMemory) {
+            bytes.add(saga.takeFormerPlace(), -saga.mostBytes());
+        }
         return wasInMemory;
     }
 
@@ -284,9 +313,7 @@ public final class Sagas<S extends Saga> implements Encodable {
     public void load(Decoder in) {
         in.list(from -> reader.apply(from.text(), from)).forEach(saga -> active.put(saga.key(), saga));
         packed.load(in);
-        mostBytes = Stream.concat(unpack(_ -> true), active())
-                .mapToLong(Saga::mostBytes)
-                .sum();
+        Stream.concat(unpack(_ -> true), active()).forEach(saga -> bytes.add(saga.place(), saga.mostBytes()));
         if (parks) {
             parked.load(in);
         }

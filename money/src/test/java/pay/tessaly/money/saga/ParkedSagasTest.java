@@ -3,6 +3,7 @@ package pay.tessaly.money.saga;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
@@ -12,6 +13,9 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.money.ledger.Desk;
 
 class ParkedSagasTest {
+    private static final WakeQueue HOLDS = WakeQueue.mixed(false);
+    private static final SagaBytes.Limits NONE = SagaBytes.Limits.NONE;
+
     private record Job(String key, long dueMs, boolean isIdle, boolean isFinal) implements Saga {
         @Override
         public int mostBytes() {
@@ -24,6 +28,11 @@ class ParkedSagasTest {
         @Override
         public boolean mayBePacked() {
             return true;
+        }
+
+        @Override
+        public int place() {
+            return Math.floorMod(key.hashCode(), 3);
         }
 
         @Override
@@ -43,6 +52,7 @@ class ParkedSagasTest {
 
     private final Desk history = new Desk();
     private boolean keepsUrgentApart;
+    private boolean keepsGatewaysApart;
     private Sagas<Job> sagas = empty();
 
     private Sagas<Job> empty() {
@@ -50,6 +60,9 @@ class ParkedSagasTest {
         made.startParking();
         if (keepsUrgentApart) {
             made.parked().keepUrgentApart();
+        }
+        if (keepsGatewaysApart) {
+            made.parked().keepGatewaysApart();
         }
         return made;
     }
@@ -69,8 +82,29 @@ class ParkedSagasTest {
         assertThat(sagas.openCount()).isZero();
         assertThat(sagas.toBytes()).hasSizeLessThan(1000);
         assertThat(sagas.isOpen("j7")).isTrue();
-        sagas.wakeDue(false, Long.MAX_VALUE - 1, 10, _ -> true, Effects.NONE);
+        sagas.wakeDue(HOLDS, Long.MAX_VALUE - 1, 10, NONE, _ -> true, Effects.NONE);
         assertThat(sagas.open()).hasSize(10).allMatch(job -> job.dueMs < 10);
+    }
+
+    private void keepGatewaysApart() {
+        keepsGatewaysApart = true;
+        sagas.parked().keepGatewaysApart();
+    }
+
+    @Test
+    void sagasFromBeforeTheUpgradeWakeOneGatewayAtATimeAndWithinItsRoom() {
+        for (int number = 0; number < 300; number++) {
+            sagas.add(new Job("j" + number, 0, true, false), Effects.NONE);
+        }
+        keepGatewaysApart();
+        sagas.wakeDue(HOLDS, 0, 300, NONE, _ -> true, Effects.NONE);
+        assertThat(sagas.openCount()).isZero();
+        assertThat(sagas.parked().count()).isEqualTo(300);
+
+        var room = new SagaBytes.Limits(4000, 1600);
+        sagas.wakeDue(new WakeQueue(0, false), 0, 300, room, _ -> true, Effects.NONE);
+        sagas.wakeDue(new WakeQueue(2, false), 0, 300, room, _ -> true, Effects.NONE);
+        assertThat(List.of(0, 1, 2).stream().map(sagas.bytes()::at)).containsExactly(4000L, 0L, 1600L);
     }
 
     /** Its second record was due first, and may leave the disk from then on. */
@@ -79,13 +113,13 @@ class ParkedSagasTest {
         sagas.add(new Job("gone", 30, true, false), Effects.NONE);
         long second = history.end();
         sagas.changed(new Job("gone", 12, true, false), Effects.NONE);
-        sagas.wakeDue(false, 20, 10, _ -> false, Effects.NONE);
+        sagas.wakeDue(HOLDS, 20, 10, NONE, _ -> false, Effects.NONE);
         history.evict(second);
-        sagas.wakeDue(false, 40, 10, _ -> false, Effects.NONE);
-        assertThat(sagas.parked().nextDueMs(false)).isEqualTo(Long.MAX_VALUE);
+        sagas.wakeDue(HOLDS, 40, 10, NONE, _ -> false, Effects.NONE);
+        assertThat(sagas.parked().nextDueMs()).isEqualTo(Long.MAX_VALUE);
     }
 
-    /** Sagas wake, are parked again with any deadline, and end, at random. The second index comes half way. */
+    /** Sagas wake, are parked again with any deadline, and end, at random. The urgent index comes half way, and the gateways' later. */
     @Test
     void everySagaIsInMemoryByItsDeadlineAndNotBefore() {
         Random random = new Random(1);
@@ -109,12 +143,20 @@ class ParkedSagasTest {
                 keepsUrgentApart = true;
                 sagas.parked().keepUrgentApart();
             }
+            if (nowMs == 70_000) {
+                keepGatewaysApart();
+            }
             restart();
-            for (boolean urgent : new boolean[] {true, false}) {
-                while (sagas.parked().nextDueMs(urgent) <= nowMs) {
-                    sagas.wakeDue(urgent, nowMs, 7, _ -> true, Effects.NONE);
+            while (sagas.parked().nextDueMs() <= nowMs) {
+                for (WakeQueue queue : sagas.parked().dueQueues(nowMs)) {
+                    sagas.wakeDue(queue, nowMs, 7, NONE, _ -> true, Effects.NONE);
                 }
             }
+            assertThat(sagas.bytes().at(1))
+                    .isEqualTo(100
+                            * sagas.open().stream()
+                                    .filter(job -> job.place() == 1)
+                                    .count());
             long parked = 0;
             for (Job job : model.values()) {
                 boolean isParked = job.isIdle && job.dueMs > nowMs;

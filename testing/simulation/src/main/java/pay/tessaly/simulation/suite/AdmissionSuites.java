@@ -3,12 +3,14 @@ package pay.tessaly.simulation.suite;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.simulation.admission.Contention;
 import pay.tessaly.simulation.admission.Flood;
 import pay.tessaly.simulation.admission.FullHeap;
 import pay.tessaly.simulation.admission.JobFloods;
 import pay.tessaly.simulation.admission.LongOutage;
 import pay.tessaly.simulation.admission.SlowAnswers;
+import pay.tessaly.simulation.admission.WokenCheckouts;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
@@ -40,6 +42,14 @@ public final class AdmissionSuites {
                 new Suites.Listed(
                         new Suite("full-heap-voids", LongOutage::shape, world -> List.of(FullHeap.withoutVoids(world))),
                         1),
+                new Suites.Listed(
+                        new Suite(
+                                "woken-checkouts",
+                                LongOutage::shape,
+                                world -> List.of(new WokenCheckouts(world)),
+                                FeatureLevel.LATEST,
+                                WokenCheckouts::setUp),
+                        WokenCheckouts.Part.values().length),
                 new Suites.Listed(
                         new Suite(
                                 "job-floods",
