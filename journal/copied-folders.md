@@ -42,7 +42,7 @@ had only halted. `double-loss` failed on half of its seeds. A new folder now ann
 | **If most are doubted or given up, and one is a copy** | Chosen. Moving two of three folders at once now needs an operator, even if the copies are current |
 | Trust an undoubted majority after some seconds | Not built. One snapshot beside a dead node would lose commits, and a snapshot keeps its seal |
 
-A trailing archive can't vouch for copies. A restore from it would lose more than current copies do, so `--accept-data-loss` is allowed for them, once
+No archive can vouch for copies, [not even a synchronous one](bugs/copies-from-before-a-switch-pass.md). A restore from a trailing one would lose more than current copies do, so `--accept-data-loss` is allowed for them, once
 a log is known to reach the archive's end.
 
 **Limits.** A file system without times of creation leaves only the inode to tell by. A copy from before level 0.7 has no seal. Nor is a copy noticed that is

@@ -9,8 +9,11 @@
 **Fix.** A starting replica lists the store's epochs. If there is a later one, the directory compares its log with that one's too, and every other shard waits until the settings have caught up.
 Halting those at once would raise a false alarm on a node whose settings are only a moment old.
 
-**Cost.** One more listing for each shard, at a start that asks the archive.
+**That wasn't enough,** as a model-run test of the fix showed. A switch while the store is down leaves no later epoch there, and after a replacement the directory still started, with a revoked key.
+So no archive vouches for copies any more: if most folders are copies, the shard halts, as it does without an archive. The epochs still show snapshots from before a switch that the store recorded.
+
+**Cost.** One more listing for each shard, at a start that asks the archive. Copies that are current now need an operator's word under a synchronous archive too.
 
 **Left.** An operator can still give up a trailing archive and accept the loss. The cluster then uploads to its old epoch, and a restore would take the later one, until the archive is replaced.
 
-**Test.** `ArchiveFloorTest.disksFromBeforeASwitchServeNothingAndARestoreHasAll`.
+**Test.** `ArchiveFloorTest.disksFromBeforeASwitchServeNothingAndARestoreHasAll`, and `fileCopiesFromBeforeASwitchThatTheStoreMissedServeNothing`.

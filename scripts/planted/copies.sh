@@ -7,6 +7,6 @@ plant foreign-claim-ignored copies:12 replica/Claim 'isDisplaced |= ' 'isDisplac
 plant copy-keeps-its-id copies:12 replica/Admission 'claim.dropFolderId();' ''
 plant copy-forgotten-at-restart copies:8 directory/FolderWitness 'file.flag(saved.state == FolderState.COPY)' 'file.flag(false)'
 plant seal-replaced-in-place copies:20 directory/FolderSeal 'isSecond ? "seal-b" : "seal-a"' '"seal-a"' 'disk.delete(fileOf(isSecond));' ''
-plant copies-start copies:2 replica/RestartRule 'restsOnCopies && !hasSynchronousArchive()' false
-plant copy-gives-up-a-peer copies:3 replica/RestartRule 'restsOnCopies && !hasSynchronousArchive()' 'restsOnCopies && !hasSynchronousArchive() && abandoned.isEmpty()' \
+plant copies-start copies:2 replica/RestartRule 'if (restsOnCopies) {' 'if (false) {'
+plant copy-gives-up-a-peer copies:3 replica/RestartRule 'if (restsOnCopies) {' 'if (restsOnCopies && abandoned.isEmpty()) {' \
   'return givesUp && ' 'return false && '

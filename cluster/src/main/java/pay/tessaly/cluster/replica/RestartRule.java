@@ -88,7 +88,9 @@ final class RestartRule {
         if (evidence.furthest().isBefore(archived)) {
             return new RestartVerdict.Halt(Cause.BEHIND_ARCHIVE, damaged, false);
         }
-        if (restsOnCopies && !hasSynchronousArchive()) {
+        if (restsOnCopies) {
+            // Even a synchronous archive can't vouch for them: the cluster may have stopped waiting for it while it was
+            // down.
             return haltUnless(isLossAccepted(), Cause.COPIED_FOLDERS, doubted);
         }
         if (setting.hasPast() && damaged.size() > Shard.minorityOf(replicas)) {

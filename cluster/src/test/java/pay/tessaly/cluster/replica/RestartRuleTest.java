@@ -155,9 +155,7 @@ class RestartRuleTest {
             require(!starts || sound >= Shard.majorityOf(replicas), "a copy helps to give up a peer", evidence);
         }
         if (count(each -> fate(each) == Fate.COPY) == replicas) {
-            boolean isVouchedFor =
-                    archive == Archive.SYNCHRONOUS && evidence.furthest().index() >= committed;
-            require(starts == isVouchedFor, "copies start just if an archive vouches for them", evidence);
+            require(!starts, "copies start by themselves", evidence);
         }
     }
 

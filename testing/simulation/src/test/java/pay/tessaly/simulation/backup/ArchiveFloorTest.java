@@ -3,6 +3,7 @@ package pay.tessaly.simulation.backup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.cluster.placement.ReplicaStatus;
@@ -46,9 +47,30 @@ class ArchiveFloorTest {
         assertThat(shop.payable("a")).isEqualTo(2000);
     }
 
+    @Test
+    void fileCopiesFromBeforeASwitchThatTheStoreMissedServeNothing() {
+        shop.sell("c", "a");
+        world.time().passMs(10_000);
+        Runnable goBack = copyDisks(world, MemoryDisk::copyFiles);
+        String url = world.client().get(ARCHIVE).path("url").asString();
+        Runnable reconnect = world.store().cutOff(_ -> true);
+        shop.call("PUT", ARCHIVE, "{\"url\": \"%s\", \"wait\": false}".formatted(url));
+        world.time().passMs(30_000);
+        shop.sell("d", "a");
+        goBack.run();
+        reconnect.run();
+        world.time().passMs(60_000);
+
+        assertThat(world.machines()).noneMatch(machine -> machine.leads(Shard.DIRECTORY_ID) || machine.leads(1));
+    }
+
     private static Runnable copyDisks(World world) {
+        return copyDisks(world, MemoryDisk::copy);
+    }
+
+    private static Runnable copyDisks(World world, UnaryOperator<MemoryDisk> copying) {
         List<MemoryDisk> copies =
-                world.machines().stream().map(each -> each.disk().copy()).toList();
+                world.machines().stream().map(Machine::disk).map(copying).toList();
         return () -> {
             for (int each = 0; each < copies.size(); each++) {
                 world.machines().get(each).replaceDisk(copies.get(each));
