@@ -31,19 +31,6 @@ public final class Decoder {
 
     /** Apart, so that the usual case is small enough to be inlined everywhere. */
     private long longNumber() {
-        if (offset <= buffer.length - Long.BYTES) {
-            long word = Long.reverseBytes(BigEndian.getLong(buffer, offset));
-            long lasts = ~word & Encoder.GOES_ON;
-            int bytes = Long.numberOfTrailingZeros(lasts) / Byte.SIZE + 1;
-            if (lasts != 0 && bytes <= end - offset) {
-                offset += bytes;
-                return Long.compress(word & (lasts ^ (lasts - 1)), ~Encoder.GOES_ON);
-            }
-        }
-        return numberByBytes();
-    }
-
-    private long numberByBytes() {
         long value = 0;
         int at = offset;
         for (int shift = 0; shift < Long.SIZE && at < end; shift += 7) {
@@ -185,7 +172,7 @@ public final class Decoder {
     }
 
     public long fixed64() {
-        return BigEndian.getLong(buffer, skip(Long.BYTES));
+        return (long) fixed32() << Integer.SIZE | Integer.toUnsignedLong(fixed32());
     }
 
     public byte[] rest() {

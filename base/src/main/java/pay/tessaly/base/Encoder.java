@@ -11,9 +11,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the binary form of a command, message or stored record. {@link Decoder} reads it back. */
 public final class Encoder {
-    /** The bit of each byte of a number which says that another follows. */
-    static final long GOES_ON = 0x8080808080808080L;
-
     private static final int MAX_NUMBER_BYTES = 10;
     private static final int SPARE_SHARE = 64;
 
@@ -57,17 +54,6 @@ public final class Encoder {
     /** Apart, so that the usual case is small enough to be inlined everywhere. */
     private Encoder longNumber(long value) {
         reserve(MAX_NUMBER_BYTES);
-        if (value >>> 7 * Long.BYTES == 0) {
-            long word = Long.expand(value, ~GOES_ON);
-            int moreBytes = (Long.SIZE - 1 - Long.numberOfLeadingZeros(word | 1)) / Byte.SIZE;
-            BigEndian.putLong(buffer, size, Long.reverseBytes(word | (GOES_ON & ((1L << Byte.SIZE * moreBytes) - 1))));
-            size += moreBytes + 1;
-            return this;
-        }
-        return numberByBytes(value);
-    }
-
-    private Encoder numberByBytes(long value) {
         int at = size;
         long rest = value;
         for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
@@ -177,10 +163,7 @@ public final class Encoder {
     }
 
     public Encoder fixed64(long value) {
-        reserve(Long.BYTES);
-        BigEndian.putLong(buffer, size, value);
-        size += Long.BYTES;
-        return this;
+        return fixed32((int) (value >>> Integer.SIZE)).fixed32((int) value);
     }
 
     public Encoder fixed32At(int offset, int value) {
@@ -220,7 +203,7 @@ public final class Encoder {
         reserve(MAX_NUMBER_BYTES);
         System.arraycopy(buffer, offset, buffer, offset + lengthBytes, length);
         int end = size;
-        return cutTo(offset).numberByBytes(length).cutTo(end);
+        return cutTo(offset).number(length).cutTo(end);
     }
 
     public byte[] toBytes() {
