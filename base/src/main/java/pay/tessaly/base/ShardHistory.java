@@ -82,6 +82,9 @@ public interface ShardHistory {
      */
     void prefetch(String key);
 
+    /** Only a hint: these positions are about to be {@link #read}, and their cache misses may overlap. */
+    default void expect(long[] positions) {}
+
     /**
      * The record at a position that this history gave out.
      *

@@ -55,6 +55,11 @@ final class FencedHistory implements ShardHistory {
     }
 
     @Override
+    public void expect(long[] positions) {
+        own().expect(positions);
+    }
+
+    @Override
     public Item read(long position) {
         return own().read(position);
     }

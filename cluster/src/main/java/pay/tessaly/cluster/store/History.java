@@ -140,6 +140,11 @@ final class History implements ShardHistory {
     }
 
     @Override
+    public void expect(long[] positions) {
+        cache.prefetch(positions);
+    }
+
+    @Override
     public Item read(long position) {
         Item item = tryRead(position);
         if (item == null && isOutlined(position)) {

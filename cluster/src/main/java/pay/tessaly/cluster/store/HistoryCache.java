@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 final class HistoryCache {
     static final int BLOCK_BYTES = 16 << 10;
     private static final int SLOTS = 256;
+    private static final int CACHE_LINE_BYTES = 64;
 
     private static final class Slot {
         long missed = -1;
@@ -20,6 +21,10 @@ final class HistoryCache {
     private final HistoryFile stored;
     private @Nullable Slot[] slots = {};
     private boolean wasRead;
+
+    /** Only keeps the compiler from dropping the reads of {@link #prefetch}. */
+    @SuppressWarnings("UnusedVariable")
+    private int prefetched;
 
     HistoryCache(HistoryFile stored) {
         this.stored = stored;
@@ -34,6 +39,19 @@ final class HistoryCache {
         return bytes == null || end == Frames.NONE
                 ? new byte[0]
                 : stored.toPlain(Arrays.copyOfRange(bytes, from, end), position);
+    }
+
+    /** Brings those of these records that it has into the processor's cache. */
+    void prefetch(long[] positions) {
+        int sum = 0;
+        for (int each = 0; each < positions.length && slots.length > 0; each++) {
+            Slot slot = slots[(int) (positions[each] / BLOCK_BYTES % SLOTS)];
+            int from = (int) (positions[each] % BLOCK_BYTES);
+            if (slot != null && slot.block == positions[each] / BLOCK_BYTES) {
+                sum += slot.bytes[from] + slot.bytes[Math.min(from + CACHE_LINE_BYTES, BLOCK_BYTES - 1)];
+            }
+        }
+        prefetched = sum;
     }
 
     private byte @Nullable [] find(long block) {

@@ -1,5 +1,7 @@
 package pay.tessaly.money.pending;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.BitSet;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -96,13 +98,20 @@ final class PlainLegs implements Encodable {
 
     /** The caller must release these next, in this order. */
     List<Due> takeDue(long nowMs, int limit) {
-        List<Due> due = new ArrayList<>();
+        LongArrayList sales = new LongArrayList();
+        BitSet changed = new BitSet();
         times.takeDue(nowMs, limit, (sale, hasChanged) -> {
-            if (due.isEmpty()) {
+            if (sales.isEmpty()) {
                 times.mark(sale);
             }
-            due.add(new Due(Funds.in(history.read(sale.position())), hasChanged));
+            changed.set(sales.size(), hasChanged);
+            sales.add(sale.position());
         });
+        history.expect(sales.toLongArray());
+        List<Due> due = new ArrayList<>(sales.size());
+        for (int each = 0; each < sales.size(); each++) {
+            due.add(new Due(Funds.in(history.read(sales.getLong(each))), changed.get(each)));
+        }
         return due;
     }
 
