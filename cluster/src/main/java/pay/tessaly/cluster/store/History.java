@@ -12,7 +12,7 @@ import pay.tessaly.cluster.host.CorruptException;
 
 /** A shard's history as its loop sees it. Appends gather in memory, and a worker writes them a block at a time. */
 final class History implements ShardHistory {
-    /** How far the history grows after a checkpoint before the keys from before it leave the memory. */
+    /** The keys from before a checkpoint leave the memory once the history has grown so far with none of them asked for. */
     private static final int EARLIER_KEYS_KEPT_BYTES = 1 << 20;
 
     /** Of a read that found its record cut short. */
@@ -52,6 +52,10 @@ final class History implements ShardHistory {
     private volatile boolean isEarlierIndexed;
 
     private long recentFrom;
+
+    /** Where the history ended when one of the earlier keys was last found. */
+    private long earlierUsedAt;
+
     private int uncountedKeys;
     private long syncedUpTo;
 
@@ -109,6 +113,7 @@ final class History implements ShardHistory {
         Item item = recent.find(key, hash, indexed);
         if (item == null && earlier != null) {
             item = earlier.find(key, hash, indexed);
+            earlierUsedAt = item == null ? earlierUsedAt : end();
         }
         return item != null ? item : stored.index().find(key, hash, indexed);
     }
@@ -294,7 +299,7 @@ final class History implements ShardHistory {
                             block.start(), block.bytes().array(), block.bytes().size()),
                     tail::written);
         }
-        if (isEarlierIndexed && end() - recentFrom > EARLIER_KEYS_KEPT_BYTES) {
+        if (isEarlierIndexed && end() - Math.max(recentFrom, earlierUsedAt) > EARLIER_KEYS_KEPT_BYTES) {
             earlier = null;
         }
         if (end() - syncedUpTo + block.bytes().size() > jobs.sliceBytes()) {

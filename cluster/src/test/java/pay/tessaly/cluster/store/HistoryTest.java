@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.store;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -101,6 +102,23 @@ class HistoryTest {
         assertThat(stored.recordsReaching(position, position + 1, history.end()))
                 .hasSize((int) (next - position));
         assertThat(stored.recordsIfAny(next - 1, history.end(), 100)).isEmpty();
+    }
+
+    /** Without its runs, the index finds nothing. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void keysFromBeforeACheckpointStayInMemoryWhileTheyAreAskedFor(boolean areAskedFor) {
+        write(SALTED);
+        history.startIndexing().run();
+        for (int number = 0; number < 40; number++) {
+            history.append(1, "", out -> out.bytes(new byte[100_000]));
+            assertThat(history.find(areAskedFor ? "key1" : "other") != null).isEqualTo(areAskedFor);
+        }
+
+        stored.dropIndex("the test takes the index away");
+        stored.index().open();
+
+        assertThat(history.find("key2") != null).isEqualTo(areAskedFor);
     }
 
     private void overwrite(long position, byte[] bytes) {
