@@ -82,20 +82,21 @@ final class Sealer {
         if (!next.isEmpty() && followsLacking(from)) {
             return;
         }
+        long oldEnd = historyEnd - unsealedBytes;
         // A gap may be a lost segment, which mustn't wait for the history to grow.
-        if (Math.min(reach, gapEnd) <= checkpointedEnd
-                && (!next.isEmpty()
-                        || (isAllowed
-                                && reach <= historyEnd - unsealedBytes
-                                && !(unsealedBytes == usualUnsealedBytes && awaitsPeer(from, historyEnd))))) {
+        if (Math.min(reach, gapEnd) > checkpointedEnd || (next.isEmpty() && (!isAllowed || reach > oldEnd))) {
+            return;
+        }
+        // Segments that aren't old enough yet are no arrears, however far the pace has gone.
+        long due = Math.min(pace.dueSegments(historyEnd), 1 + (oldEnd - reach) / segmentBytes);
+        // An idle replica has the CPU and spares the network, and one that is short of disk can't stay behind.
+        boolean mayCopy = next.isEmpty()
+                && due > 0
+                && unsealedBytes == usualUnsealedBytes
+                && storage.owner().level().atLeast(FeatureLevel.V0_8);
+        if (!mayCopy || !elsewhere.awaits(from, due)) {
             seal(from, Math.min(reach, gapEnd), Math.min(checkpointedEnd, gapEnd));
         }
-    }
-
-    /** Only where the disk has room for a few more unsealed segments. An idle replica has the CPU, and spares the network. */
-    private boolean awaitsPeer(long from, long historyEnd) {
-        long due = pace.dueSegments(historyEnd);
-        return due > 0 && storage.owner().level().atLeast(FeatureLevel.V0_8) && elsewhere.awaits(from, due);
     }
 
     /** A gap there may be the rest of a lost segment. If it were sealed alone, the whole file could never come back. */
