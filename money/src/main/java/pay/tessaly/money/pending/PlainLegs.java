@@ -1,8 +1,8 @@
 package pay.tessaly.money.pending;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
