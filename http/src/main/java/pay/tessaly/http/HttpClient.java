@@ -42,7 +42,7 @@ public final class HttpClient implements AutoCloseable {
     private static final int HTTP_1_CONNECTIONS_MAX = 8192;
     private static final int HTTP_2_CONNECTIONS_MAX = 256;
     private static final int DIALS_A_TURN = 16;
-    /** Longer than a busy reactor leaves its sockets unread. */
+    /** Longer than a busy reactor's tick, at which it reads its sockets. */
     private static final long DIAL_TURN_MS = 4;
 
     private static final long SWEEP_MS = 50;

@@ -103,6 +103,9 @@ public abstract class NodeCommand implements Callable<Integer> {
         List<EventLoop> loops = new ArrayList<>();
         Stream.of(group, fronts).distinct().forEach(each -> each.forEach(loop -> loops.add((EventLoop) loop)));
         loops.forEach(loop -> loop.execute(Scheduling::wakePromptly));
+        for (int reactor = 0; reactor < roles.firstFront(); reactor++) {
+            ReactorIo.paceBy(loops.get(reactor), loops.get(roles.frontOf(reactor)));
+        }
         PeerNetwork network = new PeerNetwork(
                 loops, config.node().self().address(), NodeOptions.secret("TPAY_CLUSTER_SECRET"), tls.betweenPeers());
         Host host = new Host(

@@ -37,7 +37,8 @@ public interface Loop extends Executor {
     RandomGenerator random();
 
     /**
-     * Takes in what clients and the gateway have sent. With {@code thenHold}, whatever more they send waits for the next call.
+     * Takes in what clients and the gateway have sent. With {@code thenHold}, whatever more they send waits for the next call,
+     * and a front reactor whose node is full lets some such calls pass.
      * Other nodes' packets never wait. A loop without sockets does nothing.
      */
     default void serveHttp(boolean thenHold) {}

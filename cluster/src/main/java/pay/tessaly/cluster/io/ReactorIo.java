@@ -1,5 +1,6 @@
 package pay.tessaly.cluster.io;
 
+import io.netty.channel.EventLoop;
 import io.netty.channel.Channel;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandle;
@@ -31,6 +32,12 @@ public final class ReactorIo implements IoHandler {
     private final IoHandler peers;
     private Runnable beforeWait = () -> {};
     private final LongTurns turns = new LongTurns();
+    private final ReadPace pace = new ReadPace();
+
+    /** A front reactor's is that of its shard reactor. Any other reactor never waits. */
+    private ReadPace followedPace = new ReadPace();
+
+    private long servedHttpNs = System.nanoTime();
     private boolean holdsHttp;
 
     private ReactorIo(ThreadAwareExecutor loop) {
@@ -42,6 +49,18 @@ public final class ReactorIo implements IoHandler {
         return new MultiThreadIoEventLoopGroup(count, new DefaultThreadFactory(name), ReactorIo::new);
     }
 
+    /** See {@link ReadPace}. Both are loops of {@link #newLoops}. */
+    public static void paceBy(EventLoop shardReactor, EventLoop front) {
+        shardReactor.execute(() -> {
+            ReadPace pace = ofThread().pace;
+            front.execute(() -> ofThread().followedPace = pace);
+        });
+    }
+
+    private static ReactorIo ofThread() {
+        return Objects.requireNonNull(OF_THREAD.get());
+    }
+
     /** The channel, which must not have started to read, will never be held. */
     static <T extends Channel> T ofPeer(T channel) {
         OF_PEERS.add(channel.unsafe());
@@ -50,14 +69,18 @@ public final class ReactorIo implements IoHandler {
 
     /** See {@link pay.tessaly.cluster.host.Loop#serveHttp}. It acts on the calling reactor. */
     static void serveHttp(boolean thenHold) {
-        ReactorIo io = Objects.requireNonNull(OF_THREAD.get());
+        ReactorIo io = ofThread();
         io.holdsHttp = thenHold;
-        io.all.run(new NoWait());
+        long nowNs = System.nanoTime();
+        if (!thenHold || io.followedPace.isDue(io.servedHttpNs, nowNs)) {
+            io.servedHttpNs = nowNs;
+            io.all.run(new NoWait());
+        }
     }
 
     /** It acts on the calling reactor. */
     static void beforeEachWait(Runnable task) {
-        Objects.requireNonNull(OF_THREAD.get()).beforeWait = task;
+        ofThread().beforeWait = task;
     }
 
     @Override
@@ -74,7 +97,15 @@ public final class ReactorIo implements IoHandler {
     public int run(IoHandlerContext context) {
         turns.turnBegins();
         beforeWait.run();
-        return (holdsHttp ? peers : all).run(context);
+        boolean rests = context.canBlock();
+        if (rests) {
+            pace.onRest();
+        }
+        int events = (holdsHttp ? peers : all).run(context);
+        if (rests) {
+            pace.onWake(System.nanoTime());
+        }
+        return events;
     }
 
     @Override

@@ -1,5 +1,7 @@
 package pay.tessaly.cluster.io;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.bootstrap.Bootstrap;
@@ -22,6 +24,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class ReactorIoTest {
+    private static final int TICKS = 200;
+
     private final EventLoopGroup loops = ReactorIo.newLoops("reactor", 1);
     private final BlockingQueue<Integer> arrivals = new LinkedBlockingQueue<>();
 
@@ -49,6 +53,38 @@ class ReactorIoTest {
             peer.getOutputStream().write(5);
             assertThat(arrivals.take()).isEqualTo(5);
         }
+    }
+
+    @Test
+    @Timeout(60)
+    void aFrontReadsLessOftenOnlyWhileItsShardReactorIsBehind() throws Exception {
+        EventLoopGroup shard = ReactorIo.newLoops("shard", 1);
+        var mayRest = new CompletableFuture<Void>();
+        try (Socket client = connect(EpollSocketChannel::new)) {
+            client.setTcpNoDelay(true);
+            ReactorIo.paceBy(shard.next(), loops.next());
+            Thread.sleep(100);
+            assertThat(readsInTicks(client)).isEqualTo(TICKS);
+
+            shard.execute(mayRest::join);
+            Thread.sleep(100);
+            assertThat(readsInTicks(client)).isBetween(1, TICKS / 2);
+        } finally {
+            mayRest.complete(null);
+            shard.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
+        }
+    }
+
+    /** Over loopback, a byte has arrived when its write returns. */
+    private int readsInTicks(Socket client) throws Exception {
+        return loops.submit(() -> {
+                    for (int tick = 0; tick < TICKS; tick++) {
+                        client.getOutputStream().write(1);
+                        ReactorIo.serveHttp(true);
+                    }
+                    return arrivals.drainTo(new ArrayList<>());
+                })
+                .get();
     }
 
     private void serveHttp(boolean thenHold) {
