@@ -1,7 +1,7 @@
 package pay.tessaly.cluster.io;
 
-import io.netty.channel.EventLoop;
 import io.netty.channel.Channel;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandle;
 import io.netty.channel.IoHandler;
@@ -16,6 +16,7 @@ import java.util.Collections;
 import java.util.Objects;
 import java.util.Set;
 import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A reactor's sockets, in two epoll sets: one of them all, and one of its peers' alone. While it waits on the second, what
@@ -32,10 +33,10 @@ public final class ReactorIo implements IoHandler {
     private final IoHandler peers;
     private Runnable beforeWait = () -> {};
     private final LongTurns turns = new LongTurns();
-    private final ReadPace pace = new ReadPace();
+    private final ReadPace pace = new ReadPace(System.nanoTime());
 
-    /** A front reactor's is that of its shard reactor. Any other reactor never waits. */
-    private ReadPace followedPace = new ReadPace();
+    /** A front reactor's is that of its shard reactor. */
+    private @Nullable ReadPace followedPace;
 
     private long servedHttpNs = System.nanoTime();
     private boolean holdsHttp;
@@ -72,7 +73,8 @@ public final class ReactorIo implements IoHandler {
         ReactorIo io = ofThread();
         io.holdsHttp = thenHold;
         long nowNs = System.nanoTime();
-        if (!thenHold || io.followedPace.isDue(io.servedHttpNs, nowNs)) {
+        io.pace.onShardTick(nowNs);
+        if (!thenHold || io.followedPace == null || io.followedPace.isDue(io.servedHttpNs, nowNs)) {
             io.servedHttpNs = nowNs;
             io.all.run(new NoWait());
         }
@@ -97,15 +99,7 @@ public final class ReactorIo implements IoHandler {
     public int run(IoHandlerContext context) {
         turns.turnBegins();
         beforeWait.run();
-        boolean rests = context.canBlock();
-        if (rests) {
-            pace.onRest();
-        }
-        int events = (holdsHttp ? peers : all).run(context);
-        if (rests) {
-            pace.onWake(System.nanoTime());
-        }
-        return events;
+        return (holdsHttp ? peers : all).run(context);
     }
 
     @Override

@@ -3,31 +3,29 @@ package pay.tessaly.cluster.io;
 import java.util.concurrent.TimeUnit;
 
 /**
- * How often a front reactor reads its sockets while its shard reactor can't keep up. Much of what a read costs is the same however much it
- * brings. A full reactor gathers work by itself, but a front has time to spare, and would spend the CPU that the rest of its node lacks.
- * What it read sooner would mostly wait at the shard reactor. Times are on the {@link System#nanoTime} clock.
+ * Has a front reactor read its sockets only once for each tick of its shard reactor. A full reactor misses ticks, and so gathers work by
+ * itself. Its front has time to spare, and would spend the CPU that the node lacks on reads whose requests and answers then only wait.
+ * Times are on the {@link System#nanoTime} clock.
  */
 final class ReadPace {
-    /** With a tick of 3 ms, every fourth reads. A longer wait would save little more. */
-    static final long LONGEST_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(10);
+    /** With a tick of 3 ms, every fourth reads in any case. Clients of other nodes' shards wait too. */
+    private static final long LONGEST_WAIT_NS = TimeUnit.MILLISECONDS.toNanos(10);
 
-    private static final long RESTING = Long.MIN_VALUE;
+    /** A shard reactor that has had no tick for so long has gone quiet. */
+    private static final long QUIET_NS = TimeUnit.MILLISECONDS.toNanos(100);
 
-    private volatile long busySinceNs = RESTING;
+    private volatile long shardTickNs;
 
-    /** On the shard reactor, when it has nothing to do. */
-    void onRest() {
-        busySinceNs = RESTING;
+    ReadPace(long nowNs) {
+        shardTickNs = nowNs - QUIET_NS;
     }
 
-    /** On the shard reactor. */
-    void onWake(long nowNs) {
-        busySinceNs = nowNs;
+    void onShardTick(long nowNs) {
+        shardTickNs = nowNs;
     }
 
-    /** The wait is half of the time since the shard reactor last rested, so one that is only busy now and then delays nothing. */
     boolean isDue(long lastReadNs, long nowNs) {
-        long sinceNs = busySinceNs;
-        return sinceNs == RESTING || nowNs - lastReadNs >= Math.min(LONGEST_WAIT_NS, (nowNs - sinceNs) / 2);
+        long tickNs = shardTickNs;
+        return tickNs - lastReadNs > 0 || nowNs - lastReadNs >= LONGEST_WAIT_NS || nowNs - tickNs >= QUIET_NS;
     }
 }

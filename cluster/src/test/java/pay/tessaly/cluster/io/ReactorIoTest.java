@@ -1,7 +1,5 @@
 package pay.tessaly.cluster.io;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.bootstrap.Bootstrap;
@@ -16,6 +14,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.util.ArrayList;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
@@ -59,32 +58,27 @@ class ReactorIoTest {
     @Timeout(60)
     void aFrontReadsLessOftenOnlyWhileItsShardReactorIsBehind() throws Exception {
         EventLoopGroup shard = ReactorIo.newLoops("shard", 1);
-        var mayRest = new CompletableFuture<Void>();
         try (Socket client = connect(EpollSocketChannel::new)) {
             client.setTcpNoDelay(true);
             ReactorIo.paceBy(shard.next(), loops.next());
-            Thread.sleep(100);
-            assertThat(readsInTicks(client)).isEqualTo(TICKS);
-
-            shard.execute(mayRest::join);
-            Thread.sleep(100);
-            assertThat(readsInTicks(client)).isBetween(1, TICKS / 2);
+            serveHttp(true);
+            assertThat(readsInTicks(client, shard, 1)).isEqualTo(TICKS);
+            assertThat(readsInTicks(client, shard, 4)).isBetween(TICKS / 4, TICKS / 2);
         } finally {
-            mayRest.complete(null);
             shard.shutdownGracefully(0, 1, TimeUnit.SECONDS).syncUninterruptibly();
         }
     }
 
     /** Over loopback, a byte has arrived when its write returns. */
-    private int readsInTicks(Socket client) throws Exception {
-        return loops.submit(() -> {
-                    for (int tick = 0; tick < TICKS; tick++) {
-                        client.getOutputStream().write(1);
-                        ReactorIo.serveHttp(true);
-                    }
-                    return arrivals.drainTo(new ArrayList<>());
-                })
-                .get();
+    private int readsInTicks(Socket client, EventLoopGroup shard, int ticksForOneOfShard) throws IOException {
+        for (int tick = 0; tick < TICKS; tick++) {
+            if (tick % ticksForOneOfShard == 0) {
+                shard.submit(() -> ReactorIo.serveHttp(true)).syncUninterruptibly();
+            }
+            client.getOutputStream().write(1);
+            serveHttp(true);
+        }
+        return arrivals.drainTo(new ArrayList<>());
     }
 
     private void serveHttp(boolean thenHold) {

@@ -5,19 +5,20 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
 
 class ReadPaceTest {
     private static final int TICK_MS = 3;
 
-    private final ReadPace pace = new ReadPace();
-
-    /** @param restEveryMs how often the shard reactor has nothing to do for a moment */
-    private List<Integer> readsMs(int restEveryMs) {
+    private static List<Integer> readsMs(int untilMs, IntPredicate shardTicksAtMs) {
+        var pace = new ReadPace(0);
         List<Integer> reads = new ArrayList<>(List.of(0));
-        for (int ms = TICK_MS; ms <= 60; ms += TICK_MS) {
-            pace.onWake(ns(ms - ms % restEveryMs));
-            if (pace.isDue(ns(reads.getLast()), ns(ms))) {
+        for (int ms = 1; ms <= untilMs; ms++) {
+            if (shardTicksAtMs.test(ms)) {
+                pace.onShardTick(ns(ms));
+            }
+            if (ms % TICK_MS == 0 && pace.isDue(ns(reads.getLast()), ns(ms))) {
                 reads.add(ms);
             }
         }
@@ -29,20 +30,18 @@ class ReadPaceTest {
     }
 
     @Test
-    void shortStretchesOfWorkDelayNoRead() {
-        assertThat(readsMs(7)).hasSize(21);
+    void aShardReactorThatIsOnTimeOrQuietDelaysNoRead() {
+        assertThat(readsMs(12, ms -> ms % TICK_MS == 1)).containsExactly(0, 3, 6, 9, 12);
+        assertThat(readsMs(12, _ -> false)).containsExactly(0, 3, 6, 9, 12);
     }
 
     @Test
-    void theWaitGrowsWithTheStretchUpToItsLimit() {
-        assertThat(readsMs(1000)).containsExactly(0, 3, 6, 12, 24, 36, 48, 60);
+    void oneThatMissesTicksGetsAReadForEachOfItsOwn() {
+        assertThat(readsMs(24, ms -> ms % 7 == 1)).containsExactly(0, 3, 9, 15, 24);
     }
 
     @Test
-    void aRestEndsTheWait() {
-        pace.onWake(0);
-        assertThat(pace.isDue(ns(99), ns(102))).isFalse();
-        pace.onRest();
-        assertThat(pace.isDue(ns(99), ns(102))).isTrue();
+    void oneThatStopsTickingDelaysReadsOnlySoFarAndForAWhile() {
+        assertThat(readsMs(108, ms -> ms == 1)).containsExactly(0, 3, 15, 27, 39, 51, 63, 75, 87, 99, 102, 105, 108);
     }
 }
