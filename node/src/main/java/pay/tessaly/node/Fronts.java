@@ -52,27 +52,12 @@ public final class Fronts {
         };
     }
 
-    private record Leaving(Across across, Request request, long timeoutMs, long decidedMs, Consumer<Response> then)
-            implements Crossing.Prefetchable {
-        @Override
-        public int prefetch() {
-            byte[] body = request.body();
-            int[] sum = {body.length == 0 ? 0 : body[body.length / 2] + body[body.length - 1]};
-            request.headers().forEach((_, value) -> sum[0] += value.isEmpty() ? 0 : value.charAt(value.length() - 1));
-            return sum[0] + (then instanceof Ticket<?> ? 1 : 0);
-        }
-
-        @Override
-        public void run() {
-            across.leave(request, timeoutMs, across.way.front.nowMs() - decidedMs, then);
-        }
-    }
-
     private record Across(Way way, HttpGateway.Endpoint client, Runnable closing)
             implements HttpGateway.Endpoint, Receiver {
         @Override
         public void send(Request request, long timeoutMs, Consumer<Response> then) {
-            way.out.execute(new Leaving(this, request, timeoutMs, way.home.recentMs(), then));
+            long decidedMs = way.home.recentMs();
+            way.out.execute(() -> leave(request, timeoutMs, way.front.nowMs() - decidedMs, then));
         }
 
         /** The crossing counts as a wait for a connection. A call that left later than its leader reckons could pay twice. */

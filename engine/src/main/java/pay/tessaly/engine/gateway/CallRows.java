@@ -69,16 +69,6 @@ final class CallRows {
         return block + FIRST_ROW;
     }
 
-    int prefetch(int key) {
-        int block = Math.max(0, blockIn(blocks.get(key)));
-        byte[] bytes = slab.array();
-        int sum = 0;
-        for (int line = 0; line < 6; line++) {
-            sum += bytes[Math.min(bytes.length - 1, block + line * CACHE_LINE_BYTES)];
-        }
-        return sum;
-    }
-
     int next(int row) {
         int next = row + intAt(row);
         return intAt(next) == 0 ? NONE : next;

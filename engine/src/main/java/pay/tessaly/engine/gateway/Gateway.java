@@ -29,11 +29,6 @@ public interface Gateway {
     @FunctionalInterface
     interface Listener {
         void onAnswer(long ticket, GatewayResult answer);
-
-        /** That answer follows soon. See {@link pay.tessaly.cluster.host.Crossing.Prefetchable}. */
-        default int prefetch(long ticket) {
-            return 0;
-        }
     }
 
     /** @param ticket is given back with the answer */

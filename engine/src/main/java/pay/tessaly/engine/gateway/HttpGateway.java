@@ -1,6 +1,5 @@
 package pay.tessaly.engine.gateway;
 
-import pay.tessaly.cluster.host.Crossing;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.net.URLEncoder;
@@ -180,15 +179,12 @@ public final class HttpGateway implements Gateway {
         @Override
         public void answer(Listener listener, long expected, long ticket, Response response) {
             GatewayResult read = tryToRead(response, expected);
-            home.execute(
-                    read != null
-                            ? new Answered(listener, ticket, read)
-                            : () -> take(
-                                    kind,
-                                    Purpose.CREATE,
-                                    response,
-                                    body -> read(body, expected),
-                                    result -> listener.onAnswer(ticket, result)));
+            home.execute(() -> take(
+                    kind,
+                    Purpose.CREATE,
+                    response,
+                    body -> read == null ? read(body, expected) : read,
+                    result -> listener.onAnswer(ticket, result)));
         }
 
         @Override
@@ -210,32 +206,6 @@ public final class HttpGateway implements Gateway {
 
         private static GatewayResult read(byte[] body, long expected) {
             return HttpAnswers.match(HttpAnswers.operation(body), Fingerprint.LOCAL, expected);
-        }
-    }
-
-    /** An answer that has been read. It leaves the response behind. */
-    private final class Answered implements Crossing.Prefetchable {
-        private final Listener listener;
-        private final long ticket;
-        private final GatewayResult result;
-
-        Answered(Listener listener, long ticket, GatewayResult result) {
-            this.listener = listener;
-            this.ticket = ticket;
-            this.result = result;
-        }
-
-        @Override
-        public int prefetch() {
-            return listener.prefetch(ticket)
-                    + (result instanceof GatewayResult.Decided decided
-                            ? decided.operation().length()
-                            : 0);
-        }
-
-        @Override
-        public void run() {
-            guard.execute(() -> listener.onAnswer(ticket, result));
         }
     }
 

@@ -108,11 +108,6 @@ final class RestingCalls implements Gateway.Listener {
         }
     }
 
-    @Override
-    public int prefetch(long ticket) {
-        return rows.prefetch((int) (ticket >> Integer.SIZE));
-    }
-
     private int rowOf(int key, int number) {
         int row = rows.first(key);
         while (row != CallRows.NONE && rows.contents(row).fixed32() != number) {
