@@ -140,6 +140,12 @@ public final class MemoryRoom {
         return own != null && own.hasRoom(ownLimit(work));
     }
 
+    /** Whether checkouts, or refunds, have half of what new ones may fill. */
+    public boolean isHalfFull() {
+        refresh();
+        return !checkouts.hasRoom(commonLimit(Work.CHECKOUT) / 2) || !transfers.hasRoom(commonLimit(Work.REFUND) / 2);
+    }
+
     /** For a command that wakes checkouts at this gateway. It is applied later, so it must take its limits along. */
     public SagaBytes.Limits limitsFor(Work work, int place) {
         refresh();

@@ -34,11 +34,18 @@ public final class ShardAdmission {
     private static final String NO_MEMORY = "open payments fill the shard's share of memory";
 
     /** What else limits the work of one kind of shard. */
-    @FunctionalInterface
     public interface Caps {
         /** Names one that is reached, or gives null. */
         @Nullable
         String reached(Work work);
+
+        /**
+         * The same for one that holds up only some checkouts, with their captures and refunds.
+         *
+         * @param order null for a checkout that the shard has
+         */
+        @Nullable
+        String reachedFor(String checkout, @Nullable Order order);
     }
 
     private final Loop loop;
@@ -98,6 +105,10 @@ public final class ShardAdmission {
         if (redeem(id)) {
             return null;
         }
+        Answer heldUp = refusalFor(id, order);
+        if (heldUp != null) {
+            return heldUp;
+        }
         int bytes = CheckoutSize.mostBytes(id, order);
         if (!order.needsCard()) {
             return admitWithoutCalls(gateway, Work.CHECKOUT, bytes);
@@ -126,6 +137,10 @@ public final class ShardAdmission {
 
     /** Captures that are asked for before the shopper has passed come with the crowd's, in so far as it doesn't count them yet. */
     private @Nullable Answer capture(Checkout hold, GatewayBudget gateway, int legs, long timeoutMs) {
+        Answer heldUp = refusalFor(hold.key(), hold.order());
+        if (heldUp != null) {
+            return heldUp;
+        }
         if (!hold.order().needsCard()) {
             return admitWithoutCalls(gateway, Work.CAPTURE, hold.mostBytes());
         }
@@ -138,10 +153,11 @@ public final class ShardAdmission {
     }
 
     /** @param noteBytes of the request's texts, which each refund has */
-    public @Nullable Answer refunds(GatewayBudget gateway, int count, int noteBytes) {
+    public @Nullable Answer refunds(String checkout, GatewayBudget gateway, int count, int noteBytes) {
         Answer loss = LostCommits.refusalIfProved(leader);
-        if (loss != null) {
-            return loss;
+        Answer refusal = loss != null ? loss : refusalFor(checkout, null);
+        if (refusal != null) {
+            return refusal;
         }
         if (count > 1 && held.furtherRefunds() >= MOST_FURTHER_REFUNDS) {
             return Answer.overloaded("too many full refunds are being saved");
@@ -209,6 +225,11 @@ public final class ShardAdmission {
             held.untilCommitted(gateway, work, calls);
         }
         return null;
+    }
+
+    private @Nullable Answer refusalFor(String checkout, @Nullable Order order) {
+        String cap = caps.reachedFor(checkout, order);
+        return cap == null ? null : Answer.overloaded(cap);
     }
 
     private Answer refusal(Shortage shortage) {

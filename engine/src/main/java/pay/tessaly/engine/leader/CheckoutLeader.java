@@ -57,7 +57,7 @@ public final class CheckoutLeader extends SagaLeader {
     /** It bounds what a new leader takes over. The shard's memory is bounded in bytes. */
     private static final int MAX_OPEN_CHECKOUTS = 100_000;
 
-    private static final int MAX_OUTBOX_ENTRIES = 20_000;
+    private static final String LEDGER_BEHIND = "the ledger is behind";
 
     /** The oldest come first. Going through a whole backlog at each scrape would slow the shard that has to clear it. */
     private static final int CHECKOUTS_FOR_LAG = 1000;
@@ -65,6 +65,7 @@ public final class CheckoutLeader extends SagaLeader {
     private final Orchestrator orchestrator;
     private final CheckoutScreen screen;
     private final OutboxRelay relay;
+    private final OutboxRoom outboxRoom;
     private final Inspector inspector;
     private final EarlyCaptures earlyCaptures;
     private final SpareHolds spareHolds;
@@ -87,6 +88,7 @@ public final class CheckoutLeader extends SagaLeader {
 
         failovers = new Failovers(orchestrator, dispatcher);
         relay = new OutboxRelay(context, leader, orchestrator, this);
+        outboxRoom = new OutboxRoom(orchestrator.outbox(), context.reactor().loop()::nowMs, memory::isHalfFull);
         shoppers = new ShoppersByGateway(orchestrator, dispatcher, memory, calls::isLookingUp);
         expiry = new CheckoutExpiry(
                 context.reactor().loop(),
@@ -132,8 +134,8 @@ public final class CheckoutLeader extends SagaLeader {
     @Nullable
     String capReached(Work work) {
         // A cancel makes no entry.
-        if (work != Work.CANCEL && orchestrator.outbox().size() > MAX_OUTBOX_ENTRIES) {
-            return "the ledger is behind";
+        if (work != Work.CANCEL && outboxRoom.isFull()) {
+            return LEDGER_BEHIND;
         }
         if (work.startsSaga() && isLedgerShortOfDisk()) {
             return "a ledger node's disk is nearly full";
@@ -141,6 +143,16 @@ public final class CheckoutLeader extends SagaLeader {
         return work == Work.CHECKOUT && orchestrator.openCheckoutCount() > MAX_OPEN_CHECKOUTS
                 ? "too many checkouts are open"
                 : null;
+    }
+
+    @Override
+    @Nullable
+    String capReachedFor(String id, @Nullable Order order) {
+        if (!outboxRoom.isFullForSome()) {
+            return null;
+        }
+        Order legs = order == null && orchestrator.find(id) instanceof Checkout checkout ? checkout.order() : order;
+        return legs != null && outboxRoom.needsLaggingShard(id, legs) ? LEDGER_BEHIND : null;
     }
 
     private boolean isLedgerShortOfDisk() {
@@ -305,7 +317,10 @@ public final class CheckoutLeader extends SagaLeader {
                 ? checkout.order().legCount()
                 : 1;
         return admission.refunds(
-                gatewayOf(asked.checkout()).budget(), legs, asked.note().toBytes().length);
+                asked.checkout(),
+                gatewayOf(asked.checkout()).budget(),
+                legs,
+                asked.note().toBytes().length);
     }
 
     /** A hold asks nothing of the gateway until it is captured or canceled, so either is new work. */
@@ -451,6 +466,7 @@ public final class CheckoutLeader extends SagaLeader {
         }
         relay.dropPosted();
         relay.pushSoon();
+        outboxRoom.tick();
 
         expiry.tick();
     }

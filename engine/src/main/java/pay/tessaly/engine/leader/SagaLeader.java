@@ -78,7 +78,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
                 context.history(),
                 context.shard().kind().equals(ShardKinds.CHECKOUT));
         memory = new MemoryRoom(reactor.loop(), leader, sagas, context::heapOfAReplica, context.gateways()::budgets);
-        admission = new ShardAdmission(reactor.loop(), leader, this::capReached, memory, sagas::level);
+        admission = new ShardAdmission(reactor.loop(), leader, caps(), memory, sagas::level);
         placement = new OrderPlacement(context.gateways(), admission, reactor.loop());
         commits = context.meters().steps().commits(context.shard().kind());
         watches = new Watches(reactor.loop(), sagas, leader.gate());
@@ -145,6 +145,25 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
         return null;
     }
 
+    @Nullable
+    String capReachedFor(String checkout, @Nullable Order order) {
+        return null;
+    }
+
+    private ShardAdmission.Caps caps() {
+        return new ShardAdmission.Caps() {
+            @Override
+            public @Nullable String reached(Work work) {
+                return capReached(work);
+            }
+
+            @Override
+            public @Nullable String reachedFor(String checkout, @Nullable Order order) {
+                return capReachedFor(checkout, order);
+            }
+        };
+    }
+
     /** Takes room for a refund or payout, or gives the refusal. A repeat needs none, and nor does one that was admitted ahead. */
     @Nullable
     Answer admitTransfer(String key) {
@@ -157,7 +176,8 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
 
     private @Nullable Answer admitNewTransfer(String key) {
         return context.shard().kind().equals(ShardKinds.CHECKOUT)
-                ? admission.refunds(gatewayOf(Saga.ownerOf(key)).budget(), 1, 0)
+                ? admission.refunds(
+                        Saga.ownerOf(key), gatewayOf(Saga.ownerOf(key)).budget(), 1, 0)
                 : admission.payout(context.gateways()
                         .of(GatewayNumber.BY_HASH, Saga.ownerOf(key))
                         .budget());

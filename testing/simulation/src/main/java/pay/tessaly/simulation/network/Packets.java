@@ -7,10 +7,10 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.cluster.route.Message;
 
 /** Takes packets apart, and puts them together. */
-final class Packets {
+public final class Packets {
     private Packets() {}
 
-    static List<Message> messages(byte[] packet) {
+    public static List<Message> messages(byte[] packet) {
         Decoder in = new Decoder(packet);
         in.number();
         List<Message> messages = new ArrayList<>();
@@ -21,7 +21,7 @@ final class Packets {
     }
 
     /** A packet of the same cluster, with only these messages. */
-    static byte[] with(List<Message> messages, byte[] packet) {
+    public static byte[] with(List<Message> messages, byte[] packet) {
         Encoder out = new Encoder().number(new Decoder(packet).number());
         messages.forEach(message -> Message.write(out, message.type(), message.target(), message.body()::copyRest));
         return out.toBytes();
