@@ -10,7 +10,7 @@
 Halting those at once would raise a false alarm on a node whose settings are only a moment old.
 
 **That wasn't enough,** as a model-run test of the fix showed. A switch while the store is down leaves no later epoch there, and after a replacement the directory still started, with a revoked key.
-So no archive vouches for copies any more: if most folders are copies, the shard halts, as it does without an archive. The epochs still show snapshots from before a switch that the store recorded.
+So no archive vouches for copies any more: if most folders are copies, the shard halts, as it does without an archive. A node on a copy also takes no stored key until the directory itself confirms its settings. The epochs still show snapshots from before a switch that the store recorded.
 
 **Cost.** One more listing for each shard, at a start that asks the archive. Copies that are current now need an operator's word under a synchronous archive too.
 

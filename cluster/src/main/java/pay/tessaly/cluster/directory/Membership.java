@@ -35,6 +35,7 @@ import pay.tessaly.cluster.placement.SettingsLease;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Message;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.cluster.store.FolderState;
 import pay.tessaly.cluster.store.Format;
 
 /**
@@ -210,7 +211,10 @@ public final class Membership {
         if (ticksWithPings > TICKS_BEFORE_POLLS && ticksWithPings % (periodMs / TICK_MS) == 0) {
             others.stream().filter(address -> !peers.sample().contains(address)).forEach(this::ping);
         }
-        renewal.onDirectoryHosts(monitor.askedMs(others, Math.max(1, others.size() - replicas / 2)));
+        // If this folder is a copy, theirs may be too, and all may have forgotten the same revocation.
+        if (folders.stateOf(Shard.DIRECTORY_ID) != FolderState.COPY) {
+            renewal.onDirectoryHosts(monitor.askedMs(others, Math.max(1, others.size() - replicas / 2)));
+        }
     }
 
     private List<Sighting> takeSightings() {

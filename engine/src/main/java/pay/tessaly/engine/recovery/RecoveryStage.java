@@ -68,9 +68,14 @@ public enum RecoveryStage {
     /** What the ledger shards are to know of it. */
     public static RestoreProgress progressOf(Placement placement) {
         RecoveryStage stage = of(placement);
-        return stage == LIVE
-                ? RestoreProgress.NONE
-                : new RestoreProgress(backupAtMs(placement), RestoreProgress.Stage.valueOf(stage.name()));
+        if (stage == LIVE) {
+            return RestoreProgress.NONE;
+        }
+        return new RestoreProgress(
+                backupAtMs(placement),
+                stage == SEARCHING && PayoutGate.isClosed(placement)
+                        ? RestoreProgress.Stage.AWAITING_LIST
+                        : RestoreProgress.Stage.valueOf(stage.name()));
     }
 
     /** Only for a cluster that isn't {@link #LIVE}. */

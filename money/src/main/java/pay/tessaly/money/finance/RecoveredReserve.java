@@ -19,7 +19,8 @@ final class RecoveredReserve implements Encodable {
 
     private final ShardHistory history;
     private final String key;
-    private final long backupAtMs;
+    private final RestoreProgress progress;
+    private boolean isDebitedNow;
     private byte[] saved = new byte[0];
 
     /** What the backup's reserve has left once all lost debits have drawn on it. Below 0, the seller may have had a debt. */
@@ -34,14 +35,14 @@ final class RecoveredReserve implements Encodable {
     private long waiting;
 
     /** @param startRoom counts only if this restore has brought nothing back yet */
-    RecoveredReserve(ShardHistory history, String seller, String currency, long backupAtMs, long startRoom) {
+    RecoveredReserve(ShardHistory history, String seller, String currency, RestoreProgress progress, long startRoom) {
         this.history = history;
-        this.backupAtMs = backupAtMs;
+        this.progress = progress;
         key = "^recovered-reserve:" + currency + ':' + seller;
         room = startRoom;
         ShardHistory.Item item = history.find(key);
         Decoder in = item == null ? null : item.value();
-        if (in != null && in.number() == backupAtMs) {
+        if (in != null && in.number() == progress.backupAtMs()) {
             room = in.number();
             firstCheckout = in.text();
             hasSeveral = in.flag();
@@ -57,7 +58,8 @@ final class RecoveredReserve implements Encodable {
     void note(String checkout, long change) {
         hasSeveral |= !firstCheckout.isEmpty() && !firstCheckout.equals(checkout);
         firstCheckout = firstCheckout.isEmpty() ? checkout : firstCheckout;
-        hasCredit |= change > 0;
+        hasCredit |= change > 0 && progress.isBeforeResume();
+        isDebitedNow = change < 0;
         room += Math.min(0, change);
     }
 
@@ -66,8 +68,12 @@ final class RecoveredReserve implements Encodable {
         note(NO_CHECKOUT, -Math.max(0, room) - 1);
     }
 
+    /** After the resume a credit is new, and so comes last. A debit may be a lost one until the payouts open. */
     boolean dependsOnOrder() {
-        return hasCredit && hasSeveral && room < 0;
+        return (progress.isBeforeResume() || (progress.mayBringDebits() && isDebitedNow))
+                && hasCredit
+                && hasSeveral
+                && room < 0;
     }
 
     /**
@@ -109,7 +115,11 @@ final class RecoveredReserve implements Encodable {
 
     @Override
     public void write(Encoder out) {
-        out.number(backupAtMs).number(room).text(firstCheckout).flag(hasSeveral).flag(hasCredit);
+        out.number(progress.backupAtMs())
+                .number(room)
+                .text(firstCheckout)
+                .flag(hasSeveral)
+                .flag(hasCredit);
         out.number(paidOut).number(held).number(waiting);
     }
 }

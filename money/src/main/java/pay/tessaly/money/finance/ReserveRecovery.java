@@ -63,7 +63,7 @@ final class ReserveRecovery {
         BigInteger room = totals.balance(Account.PAYABLE).signum() < 0
                 ? BigInteger.ONE.negate()
                 : totals.balance(Account.RESERVE).min(BigInteger.valueOf(Long.MAX_VALUE));
-        return new RecoveredReserve(history, seller, currency, progress.backupAtMs(), room.longValueExact());
+        return new RecoveredReserve(history, seller, currency, progress, room.longValueExact());
     }
 
     void note(String seller, String currency, long nowMs, Consumer<RecoveredReserve> event) {
@@ -81,7 +81,7 @@ final class ReserveRecovery {
         RecoveredReserve reserve = find(seller, currency);
         long result = change.applyAsLong(reserve);
         reserve.save();
-        if (progress.isBeforeResume() && reserve.dependsOnOrder()) {
+        if (reserve.dependsOnOrder()) {
             hold(seller, BY_ORDER, nowMs);
         }
         return result;
@@ -107,7 +107,7 @@ final class ReserveRecovery {
 
     /** A debit takes a leg's pending funds before their release, and the reserve after it. */
     void noteLeg(LegId leg, LegEvent event, long nowMs) {
-        if (progress.isBeforeResume()) {
+        if (event == LegEvent.DEBIT ? progress.mayBringDebits() : progress.isBeforeResume()) {
             mark(event.keyOf(leg));
             if (Stream.of(LegEvent.values()).allMatch(each -> isMarked(each.keyOf(leg)))) {
                 hold(leg.seller(), BY_ORDER, nowMs);

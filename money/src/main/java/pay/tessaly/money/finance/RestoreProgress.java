@@ -19,7 +19,9 @@ public record RestoreProgress(long backupAtMs, Stage stage) implements Encodable
         STANDBY,
         /** Whatever is posted was posted by the lost cluster too. */
         REPLAYING,
-        /** New payments are made, and some lost ones may still come. */
+        /** New payments are made, beside the lost refunds and payouts that the provider's list names. */
+        AWAITING_LIST,
+        /** Payouts are open, and a client may still send an old request again. */
         SEARCHING,
         LIVE;
 
@@ -27,6 +29,10 @@ public record RestoreProgress(long backupAtMs, Stage stage) implements Encodable
     }
 
     public boolean isBeforeResume() {
+        return stage.compareTo(Stage.AWAITING_LIST) < 0;
+    }
+
+    boolean mayBringDebits() {
         return stage.compareTo(Stage.SEARCHING) < 0;
     }
 

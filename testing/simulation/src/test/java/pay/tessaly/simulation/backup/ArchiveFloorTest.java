@@ -2,6 +2,7 @@ package pay.tessaly.simulation.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,6 +51,8 @@ class ArchiveFloorTest {
     @Test
     void fileCopiesFromBeforeASwitchThatTheStoreMissedServeNothing() {
         shop.sell("c", "a");
+        String key = shop.call("POST", "/v1/keys", "{\"name\": \"old\", \"scope\": \"admin\"}")
+                .text("key");
         world.time().passMs(10_000);
         Runnable goBack = copyDisks(world, MemoryDisk::copyFiles);
         String url = world.client().get(ARCHIVE).path("url").asString();
@@ -62,6 +65,11 @@ class ArchiveFloorTest {
         world.time().passMs(60_000);
 
         assertThat(world.machines()).noneMatch(machine -> machine.leads(Shard.DIRECTORY_ID) || machine.leads(1));
+        List<Integer> statuses = new ArrayList<>();
+        world.client()
+                .callWithKey(key, world.anyMachine(), "GET", "/v1/keys", "", reply -> statuses.add(reply.status()));
+        world.time().passMs(10_000);
+        assertThat(statuses).containsExactly(503);
     }
 
     private static Runnable copyDisks(World world) {

@@ -17,7 +17,7 @@ import pay.tessaly.simulation.world.Reply;
 
 /** A restore takes longer than the gateway keeps keys, and the search misses what the lost cluster left pending. */
 class ForgottenKeyTest {
-    private static final Weather WITH_BANK =
+    static final Weather WITH_BANK =
             Weather.parse("{\"async\": 1, \"latency_ms\": {\"p50\": 400000, \"p99\": 400000}}");
 
     private static final Response NOTHING = new Response(200, Headers.JSON, "{\"operations\": []}".getBytes(UTF_8));

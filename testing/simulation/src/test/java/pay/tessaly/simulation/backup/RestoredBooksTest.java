@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Violation;
 
@@ -45,6 +46,29 @@ class RestoredBooksTest {
         shop.order("one", "", "a");
         shop.order("two", "", "a");
         resume();
+
+        assertThat(holds()).singleElement().asString().contains("the order of this seller's sales and debits");
+    }
+
+    @Test
+    void soIsOneWhoseLostRefundOnlyTheProvidersListNames() {
+        setReserve(1000);
+        shop.backUp();
+        shop.sell("one", "a");
+        shop.world.gateway().setWeather(ForgottenKeyTest.WITH_BANK);
+        assertThat(shop.refund("one", "a", 900).text("status")).isEqualTo("pending");
+        shop.world.gateway().setWeather(Weather.INSTANT);
+        shop.sell("two", "a");
+
+        shop.restoreAndPromote();
+        shop.order("one", "", "a");
+        shop.order("two", "", "a");
+        shop.steps.resumeSales("{}");
+        shop.sell("new", "a");
+        assertThat(holds()).isEmpty();
+        shop.steps.nameKnownGateways();
+        String cluster = shop.world.placement().orElseThrow().clusterName();
+        shop.steps.require("pending", "{\"references\": [\"" + cluster + ":r:one:r:1\"]}");
 
         assertThat(holds()).singleElement().asString().contains("the order of this seller's sales and debits");
     }
