@@ -29,6 +29,8 @@ class EvictedCopiesTest extends ArchivedShop {
     @BeforeEach
     void archiveSales() {
         Enabling.atOnce(world);
+        // A checkout that meets a hand-over is watched for a second hold, and that would keep its page fetched.
+        time.passUntil(world::areLeadersInPlace, 30_000);
         sell(150);
     }
 
