@@ -24,6 +24,8 @@ The ledger shards now commit the restore's stage, which also lets [a lost repaym
 **A wrong guess.** We first delayed the timed release of pending funds too, and took that for the safe side. Seed 128 of `lost-books` showed the same difference for a release by a call, which the cluster can't delay. So both now get the hold.
 
 We also took every debit after the resume for new. A model-run test showed a lost refund that only the provider's list named, and that is booked later. So debits count until the payouts open, and a new one may then cause a needless hold.
+The same test showed that a waiting share wasn't taken from an older share's release. The suite below never releases a reserve, so it had missed that.
 
 **Evidence.** The suite `lost-books` plays 23 kinds of write, takes a backup at a random step, and restores by the manual. Half of its seeds send the payments again in a shuffled order first.
 It compares every account, status, setting and reserve with the lost cluster's. It also showed that a release which had failed would succeed if it was sent again, so the manual now says to leave those out.
+It passed 200 new seeds at a plain gateway, 150 with one capture and 150 at the fake Stripe.

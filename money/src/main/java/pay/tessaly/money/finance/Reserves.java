@@ -340,6 +340,7 @@ public final class Reserves implements Encodable {
                 plans.remove(plan.seller);
                 lastHeldMs.removeLong(plan.seller);
             }
+            journal.balances().of(plan.seller).forEach(accounts -> catchUp(plan.seller, accounts.currency(), nowMs));
         }
         return Verdict.OK;
     }

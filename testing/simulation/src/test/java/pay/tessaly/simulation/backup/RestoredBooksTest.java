@@ -35,6 +35,22 @@ class RestoredBooksTest {
     }
 
     @Test
+    void aShareThatWaitsIsTakenFromAnOlderOnesRelease() {
+        require("PUT /v1/sellers/a/settings {'reserve':{'bps':5000,'hold_s':600}}");
+        shop.sell("old", "a");
+        shop.backUp();
+        shop.world.time().passMs(630_000);
+        shop.sell("new", "a");
+        require("PUT /v1/sellers/a/payouts/p?wait=5 {'currency':'USD','amount':1500}");
+
+        shop.restoreAndPromote();
+        shop.order("new", "", "a");
+        resume();
+
+        assertThat(List.of(shop.payable("a"), reserve())).containsExactly(0L, 500L);
+    }
+
+    @Test
     void aSellerIsHeldIfADebitMayHaveFoundAnotherReserve() {
         setReserve(1000);
         shop.backUp();
