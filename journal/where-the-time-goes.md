@@ -104,7 +104,7 @@ The zone was down from second 202 to 302, and that run's audit was clean. The 3 
 - We suspected the compiler's new low priority, and ran three builds in turn, twice, without audits. The median of each second's p99 for a submit was 582 and 424 ms as built, 836 and 504 with the old priority, and 627 and 500 for 22036d64. So the machines were the cause.
 - **The large cluster's tail followed its hosts.** The two nodes that led most of the slowest checkouts in the burst, and on the plateau, were losing 1.5 to 3.3 cores. One node led most of those in the outage and after it.
 - The outage no longer brought full collections or a held shard.
-- The burst's slowest checkouts still spend half of their time in the gateway's hop, so dialling ahead didn't remove that. The simulator's cold code is the suspect that is left.
+- The burst's slowest checkouts still spend half of their time in the gateway's hop, so dialling ahead didn't remove that. The simulator's cold code is the suspect that is left, and [a later run](burst-gateway-hop.md) convicted it.
 - The padded indexes' effect can't be told from the hosts'. The audit took 881 s.
 
 ## What stands in the way
