@@ -17,12 +17,10 @@ public final class AdmissionController {
     private final int reactors;
     private final Map<Integer, PendingWrites> byShard = new HashMap<>();
     private final OwnerRouting routing;
-    private final Intake intake;
     private double nodePacePerS;
     private long paceDueMs = Long.MIN_VALUE;
 
-    public AdmissionController(int reactors, Intake.Turns turns, long nowMs) {
-        intake = new Intake(turns, nowMs);
+    public AdmissionController(int reactors, long nowMs) {
         this.reactors = reactors;
         routing = new OwnerRouting(nowMs);
     }
@@ -36,7 +34,7 @@ public final class AdmissionController {
     public synchronized PendingWrites queueOf(int shard, boolean isLed, int shards, long nowMs) {
         PendingWrites queue = byShard.get(shard);
         if (queue == null) {
-            queue = new PendingWrites(REACTOR_PACE_PER_S * reactors / shards, intake, nowMs);
+            queue = new PendingWrites(REACTOR_PACE_PER_S * reactors / shards, nowMs);
             byShard.put(shard, queue);
         }
         boolean isRouted = routing.count(shard, isLed, shards, nowMs);

@@ -55,7 +55,6 @@ public final class PendingWrites {
     private static final long NEVER = Long.MAX_VALUE;
 
     private final double minPacePerS;
-    private final Intake intake;
     private final DecayingRate saves = new DecayingRate(PACE_WINDOW_MS);
     private final DecayingRate usual = new DecayingRate(30_000);
     private final DecayingRate refused = new DecayingRate(1000);
@@ -83,8 +82,7 @@ public final class PendingWrites {
 
     private double longestSilenceMs = STALL_MS;
 
-    PendingWrites(double minPacePerS, Intake intake, long nowMs) {
-        this.intake = intake;
+    PendingWrites(double minPacePerS, long nowMs) {
         this.minPacePerS = minPacePerS;
         updatedMs = nowMs;
         pressedMs = nowMs;
@@ -119,14 +117,6 @@ public final class PendingWrites {
     }
 
     public synchronized boolean admits(long nowMs) {
-        boolean admits = intake.admits(nowMs) && fits(nowMs);
-        if (!admits) {
-            intake.refused();
-        }
-        return admits;
-    }
-
-    private boolean fits(long nowMs) {
         advance(nowMs);
         double room = room();
         boolean full = waiting >= room;
@@ -147,7 +137,6 @@ public final class PendingWrites {
     /** {@link #saved}, {@link #failed} or {@link #leaderChanged} must follow. */
     public synchronized void sent() {
         waiting++;
-        intake.taken();
     }
 
     public synchronized void saved(long tookMs) {

@@ -19,7 +19,7 @@ final class ClusterModel {
 
     private record Save(PendingWrites queue, long sentMs, long doneMs) {}
 
-    private final AdmissionController admission = new AdmissionController(REACTORS, _ -> Math.max(1, this.busyUntilMs - this.nowMs), 0);
+    private final AdmissionController admission = new AdmissionController(REACTORS, 0);
     private final Random random = new Random(1);
     private final PriorityQueue<Save> saves = new PriorityQueue<>(Comparator.comparingLong(Save::doneMs));
     private final ArrayDeque<Long> capturesAtMs = new ArrayDeque<>();
