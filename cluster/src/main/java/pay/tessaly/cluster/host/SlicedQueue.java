@@ -16,36 +16,11 @@ public final class SlicedQueue<T> {
         this.action = action;
     }
 
-    /** For what clients send, which goes on coming while the queue is served. It also gets its {@link TurnShare}. */
-    public static <T> SlicedQueue<T> keepingUp(Loop loop, Consumer<T> action) {
-        return new SlicedQueue<>(loop, action);
-    }
-
-    private SlicedQueue(Loop loop, Consumer<T> action) {
-        var share = new TurnShare(loop::nowUs);
-        this.action = action;
-        slices = new Slices(loop, (delayMs, nextSlice) -> {
-            share.begin();
-            loop.schedule(delayMs, () -> {
-                share.use(this::hasMore, this::step);
-                nextSlice.run();
-            });
-        });
-    }
-
-    private boolean hasMore() {
-        return !items.isEmpty();
-    }
-
-    private void step() {
-        action.accept(items.remove());
-    }
-
     public void addAll(Collection<? extends T> more) {
         items.addAll(more);
         if (!isRunning) {
             isRunning = true;
-            slices.repeat(this::hasMore, this::step, () -> isRunning = false);
+            slices.repeat(() -> !items.isEmpty(), () -> action.accept(items.remove()), () -> isRunning = false);
         }
     }
 

@@ -12,8 +12,9 @@ import java.util.function.Consumer;
  * therefore walks a copy, a queue or a position, and looks each item up again.
  *
  * @param timer sets the next slice. With a leader's, the job ends with the term, and what was to follow it never runs
+ * @param keepsUp see {@link #keepingUp}
  */
-public record Slices(Loop loop, Timer timer) {
+public record Slices(Loop loop, Timer timer, boolean keepsUp) {
     /** A slice has at most this many steps, so that it also ends where the clock stands still. */
     public static final int MOST_STEPS = 512;
 
@@ -31,17 +32,39 @@ public record Slices(Loop loop, Timer timer) {
         this(loop, loop::schedule);
     }
 
+    public Slices(Loop loop, Timer timer) {
+        this(loop, timer, false);
+    }
+
+    /** For a queue that new work goes on feeding while it is served. It also gets its {@link TurnShare}. */
+    public Slices keepingUp() {
+        return new Slices(loop, timer, true);
+    }
+
     /** Takes steps for as long as there is more to do, and then runs {@code then}. */
     public void repeat(BooleanSupplier hasMore, Runnable step, Runnable then) {
         long endUs = loop.nowUs() + MOST_US;
         for (int steps = 0; hasMore.getAsBoolean(); steps++) {
             if (steps == MOST_STEPS || (steps > 0 && loop.nowUs() >= endUs)) {
-                timer.schedule(0, () -> repeat(hasMore, step, then));
+                goOnLater(hasMore, step, then);
                 return;
             }
             step.run();
         }
         then.run();
+    }
+
+    private void goOnLater(BooleanSupplier hasMore, Runnable step, Runnable then) {
+        if (!keepsUp) {
+            timer.schedule(0, () -> repeat(hasMore, step, then));
+            return;
+        }
+        var share = new TurnShare(loop::nowUs);
+        share.begin();
+        timer.schedule(0, () -> {
+            share.use(hasMore, step);
+            repeat(hasMore, step, then);
+        });
     }
 
     public <T> void forEach(Iterator<? extends T> items, Consumer<T> action, Runnable then) {

@@ -19,6 +19,7 @@ import pay.tessaly.cluster.host.Bulkhead;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.host.SlicedQueue;
+import pay.tessaly.cluster.host.Slices;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.raft.Consensus;
 import pay.tessaly.cluster.route.Answer;
@@ -153,7 +154,7 @@ final class ProposalBatcher implements Leader {
         loop = reactor.loop();
         reactorTick = reactor.messageBatcher().tick();
         bulkhead = reactor.bulkhead();
-        confirmed = SlicedQueue.keepingUp(loop, read -> guard.execute(() -> serve(read)));
+        confirmed = new SlicedQueue<>(new Slices(loop).keepingUp(), read -> guard.execute(() -> serve(read)));
         startedMs = loop.nowMs();
         earlierLeaseEndMs = consensus.earlierLeaseLeftMs() + loop.nowMs();
         pacer = new RoundPacer(loop.nowMs(), reactorTick::isGathering);

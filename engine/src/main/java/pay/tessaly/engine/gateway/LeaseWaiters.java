@@ -28,7 +28,7 @@ final class LeaseWaiters {
     LeaseWaiters(Leader leader, Slices slices, Predicate<InFlightCall> isInDoubt, Consumer<InFlightCall> release) {
         this.isInDoubt = isInDoubt;
         this.leader = leader;
-        this.slices = slices;
+        this.slices = slices.keepingUp();
         this.release = release;
     }
 
