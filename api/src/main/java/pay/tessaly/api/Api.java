@@ -11,7 +11,6 @@ import pay.tessaly.cluster.placement.ArchiveMove;
 import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.admission.AdmissionController;
-import pay.tessaly.engine.admission.TurnLengths;
 import pay.tessaly.engine.metrics.Meters;
 import pay.tessaly.engine.secret.Seal;
 import pay.tessaly.engine.shard.ShardKinds;
@@ -44,13 +43,11 @@ public final class Api {
         budgets = node.reactors().stream()
                 .map(each -> new ReadBudget(each.loop(), node.newWorker()))
                 .toList();
-        var turns = new TurnLengths(node.reactors().stream().map(Reactor::loop).toList());
         admission = ShardKinds.ALL.stream()
                 .collect(Collectors.toUnmodifiableMap(
                         kind -> kind,
                         _ -> new AdmissionController(
                                 node.reactors().size(),
-                                turns::slowestMs,
                                 node.reactors().getFirst().loop().nowMs())));
     }
 
