@@ -8,7 +8,8 @@ import org.junit.jupiter.api.Test;
 /** A hundred items take a millisecond. */
 class SlicedQueueTest {
     private final VirtualLoop loop = new VirtualLoop();
-    private final SlicedQueue<Integer> queue = new SlicedQueue<>(new Slices(loop).keepingUp(), item -> loop.stall(item % 100 / 99));
+    private final SlicedQueue<Integer> queue =
+            new SlicedQueue<>(new Slices(loop).keepingUp(), item -> loop.stall(item % 100 / 99));
     private int longestQueue;
 
     @Test
