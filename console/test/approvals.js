@@ -2,14 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
-import { agree, api, closed, key, page, press, see, sell, signIn, until, visit } from "./browser.js";
-
-/** @param {string} secret */
-async function become(secret) {
-  await press("Sign out");
-  await signIn(secret);
-  await page.getByRole("button", { name: "Sign out" }).waitFor();
-}
+import { agree, api, become, closed, key, page, press, see, sell, until, visit } from "./browser.js";
 
 async function askForPayout() {
   await visit("sellers/watched");
@@ -30,7 +23,7 @@ export function approvalTests() {
     await page.getByRole("row", { name: /\$8\.00.*watched.*treasurer/ }).waitFor();
     assert.equal(await page.getByRole("button", { name: "Approve" }).count(), 0);
     await press("Withdraw");
-    await press("Reject it");
+    await press("Withdraw it");
     await see("Nothing awaits approval");
     await askForPayout();
     await see("now awaits approval again");

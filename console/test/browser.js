@@ -1,4 +1,4 @@
-// Starts one `tpay up` and one Chromium, which all the tests share.
+// Starts one `tpay up` and one Chromium, which all the tests of a `*.test.js` share.
 
 import assert from "node:assert/strict";
 import { spawn } from "node:child_process";
@@ -31,10 +31,8 @@ const faults = [];
 page.on("pageerror", (error) => faults.push(error.message));
 page.on("console", (line) => /Content Security Policy|Trusted/.test(line.text()) && faults.push(line.text()));
 
-// No await may follow this until its output is read, or an early exit would go unnoticed.
-const up = spawn(join(import.meta.dirname, "../../tpay"), ["up", "--data", folder], {
-  stdio: ["ignore", "pipe", "inherit"],
-});
+/** @type {import("node:child_process").ChildProcessByStdio<null, import("node:stream").Readable, null>} */
+let up;
 
 export let base = "";
 export let key = "";
@@ -67,12 +65,16 @@ export async function until(path, isReady) {
   assert.fail(`${path} never got there`);
 }
 
+const saved = () => JSON.parse(readFileSync(join(folder, "up.json"), "utf8"));
+
+/** @returns {{gateway_key: string, webhook_secret: string}} */
+export const secrets = () => saved().secrets;
+
 /** Has the simulated gateway do something by itself. @type {(what: string, body: object) => Promise<any>} */
 export async function simulate(what, body) {
-  const { ports, secrets } = JSON.parse(readFileSync(join(folder, "up.json"), "utf8"));
-  const headers = { authorization: `Bearer ${secrets.gateway_key}` };
+  const headers = { authorization: `Bearer ${secrets().gateway_key}` };
   const request = { method: "POST", headers, body: JSON.stringify(body) };
-  return (await fetch(`http://127.0.0.1:${ports.first}/sim/${what}`, request)).json();
+  return (await fetch(`http://127.0.0.1:${saved().ports.first}/sim/${what}`, request)).json();
 }
 
 export const otherNode = () => base.replace(/\d+$/, (port) => String(Number(port) + 1));
@@ -117,6 +119,12 @@ export async function agree(tab = page) {
   await primary.click();
 }
 
+/** Has a dialog show what it would do with money. */
+export async function review() {
+  await press("Review");
+  await page.locator(".effect p").waitFor();
+}
+
 export const closed = () => page.getByRole("dialog").waitFor({ state: "detached" });
 
 /** Keeps the next such request from the node until the test lets it go. @type {(calls: RegExp) => Promise<import("playwright-core").Route>} */
@@ -129,6 +137,13 @@ export const open = (name) => page.getByRole("navigation", { name: "Pages" }).ge
 export async function signIn(presented) {
   await page.getByLabel("API key").fill(presented);
   await press("Continue");
+}
+
+/** @param {string} secret */
+export async function become(secret) {
+  await press("Sign out");
+  await signIn(secret);
+  await page.getByRole("button", { name: "Sign out" }).waitFor();
 }
 
 /** A checkout of $10 from a seller of the same id. @type {(id: string, changes?: object, waitS?: number) => Promise<any>} */
@@ -144,16 +159,21 @@ export const sell = (id, changes = {}, waitS = 60) =>
 /** @param {string} place what follows `#/` */
 export const visit = (place) => page.goto(`${base}/#/${place}`);
 
-before(async () => {
-  for await (const line of createInterface(up.stdout)) {
-    [, base = "", key = ""] = /Console: +(\S+)\/#key=(\S+)/.exec(line) ?? [];
-    if (base) {
-      up.stdout.resume();
-      return;
+/** @param {...string} flags */
+export const startWith = (...flags) =>
+  before(async () => {
+    up = spawn(join(import.meta.dirname, "../../tpay"), ["up", "--data", folder, ...flags], {
+      stdio: ["ignore", "pipe", "inherit"],
+    });
+    for await (const line of createInterface(up.stdout)) {
+      [, base = "", key = ""] = /Console: +(\S+)\/#key=(\S+)/.exec(line) ?? [];
+      if (base) {
+        up.stdout.resume();
+        return;
+      }
     }
-  }
-  assert.fail("tpay up ended without printing the console's address");
-});
+    assert.fail("tpay up ended without printing the console's address");
+  });
 
 after(async () => {
   await browser.close();

@@ -4,9 +4,11 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { test } from "node:test";
 import { approvalTests } from "./approvals.js";
+import { approverTests } from "./approvers.js";
+import { wholeTruthTests } from "./whole-truth.js";
 import { riskTests } from "./risk.js";
 import { backOfficeTests, plantBreaks } from "./back-office.js";
-import { MARKUP, agree, api, base, key, open, page, press, see, sell, signIn, visit } from "./browser.js";
+import { MARKUP, agree, api, base, key, open, page, press, see, sell, signIn, startWith, visit } from "./browser.js";
 import { exactlyOnceTests } from "./exactly-once.js";
 import { failureTests } from "./failures.js";
 import { assertCountsAreUnknown, healthTests } from "./health.js";
@@ -17,6 +19,8 @@ import { reviewTests } from "./reviews.js";
 import { sumTests } from "./sums.js";
 import { trueWordsTests } from "./true-words.js";
 import { waitTests } from "./waits.js";
+
+startWith();
 
 test("signing in takes a valid key, and so do the sandbox's controls", async () => {
   assert.equal((await fetch(`${base}/v1/sandbox`, { method: "PUT", body: '{"kill": "n2"}' })).status, 401);
@@ -170,6 +174,8 @@ reviewTests();
 waitTests();
 approvalTests();
 riskTests();
+approverTests();
+wholeTruthTests();
 
 test("kill a node and watch it come back", async () => {
   await open("Sandbox");

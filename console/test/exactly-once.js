@@ -13,6 +13,7 @@ import {
   otherNode,
   page,
   press,
+  review,
   see,
   sell,
   simulate,
@@ -55,6 +56,7 @@ export function exactlyOnceTests() {
 
       await press(opener);
       await page.getByLabel("Amount in USD").fill("7");
+      await review();
       const terms = noun === "refund" ? { seller: noun } : { currency: "USD" };
       await api("PUT", `/v1/${place}/${noun}/${noun}s/meanwhile?wait=60`, { ...terms, amount: 100 });
       await agree();
@@ -350,6 +352,7 @@ export function exactlyOnceTests() {
     await loseAnswer(/refunds\/console-.*wait/);
     await press("Refund");
     await page.getByLabel("Amount in USD").fill("50");
+    await review();
     await api("PUT", "/v1/checkouts/too-much/refunds/meanwhile?wait=60", { seller: "too-much", amount: 4000 });
     await agree();
     await see("This refund may have gone through");

@@ -1,18 +1,19 @@
 // Everything that moves money.
 
 /** @import { Effect, Field } from "./dialog.js" */
+/** @import { LegPreview } from "./preview.js" */
 /** @import { Amount, Checkout, Leg, Refund, Run, Tally, Timeline, Transfer } from "./types.js" */
 import { atMost, minorUnits, spelledOut } from "./amounts.js";
-import { call, get, session, url } from "./api.js";
+import { call, get, search, session, url } from "./api.js";
 import { CANCEL_SAVED, sendCancel } from "./cancels.js";
-import { ask, choice, input } from "./dialog.js";
+import { ask, askOnceRead, choice, input } from "./dialog.js";
 import { h } from "./dom.js";
 import { money, plural, words } from "./format.js";
 import { readHolds } from "./holds.js";
 import { Once } from "./once.js";
 import { notice } from "./parts.js";
 import { checkShares, readLegPreview, readPreview, recipients } from "./preview.js";
-import { isCaptured, leftOf, refundableOf, withLateFailures } from "./refunded.js";
+import { isCaptured, leftOf, readCheckout, refundableOf } from "./refunded.js";
 import { readSettings } from "./risk.js";
 import { division, nameOf, shareFields, sharesIn } from "./shares.js";
 import { followed } from "./toasts.js";
@@ -38,9 +39,9 @@ async function whyUnpaid({ currency, reason = "" }, left) {
 /**
  * The words for a transfer that is made or under way. One that failed keeps the dialog open.
  *
- * @type {(subject: string, once: {list: string}, sent: Transfer, why: (failed: Transfer) => Promise<string>) => Promise<string>}
+ * @type {(subject: string, list: string, sent: Transfer, why: (failed: Transfer) => Promise<string>) => Promise<string>}
  */
-const outcome = (subject, { list }, sent, why) =>
+const outcome = (subject, list, sent, why) =>
   followed(sent, {
     subject,
     path: list + url`/${sent.id}`,
@@ -53,16 +54,39 @@ const outcome = (subject, { list }, sent, why) =>
     },
   });
 
-/** @type {(id: string) => Promise<Checkout>} */
-const readCheckout = async (id) => withLateFailures(await get(url`/v1/checkouts/${id}/timeline`));
-
 /** @type {(legs: Leg[], seller: string) => number} */
 const leftAt = (legs, seller) => leftOf(/** @type {Leg} */ (legs.find((leg) => nameOf(leg) === seller)));
+
+/** @type {(checkout: string, seller: string, sent: Transfer) => Promise<string>} */
+export const refundOutcome = (checkout, seller, sent) =>
+  outcome(
+    `Refund of ${money(sent.amount, sent.currency)} for ${checkout}`,
+    url`/v1/checkouts/${checkout}/refunds`,
+    sent,
+    (failed) => whyUnpaid(failed, async () => leftAt((await readCheckout(checkout)).legs, seller)),
+  );
+
+/** The payable balance, less what the seller must keep. @type {(seller: string, currency: string) => Promise<Amount>} */
+async function readFree(seller, currency) {
+  /** @type {{balance: Amount}} */
+  const account = await get(url`/v1/accounts/seller:${seller}:payable?currency=${currency}`);
+  const free = BigInt(account.balance) - BigInt((await readSettings(seller))?.keep[currency] ?? 0);
+  return free > 0 ? free : 0;
+}
+
+/** @type {(seller: string, sent: Transfer) => Promise<string>} */
+export const payoutOutcome = (seller, sent) =>
+  outcome(
+    `Payout of ${money(sent.amount, sent.currency)} to ${seller}`,
+    url`/v1/sellers/${seller}/payouts`,
+    sent,
+    (failed) => whyUnpaid(failed, () => readFree(seller, sent.currency)),
+  );
 
 /** Only the checkout's list of refunds says so. @type {(saved: Transfer, listed: Refund[]) => boolean} */
 const hasFailedLate = (saved, listed) => listed.some((each) => each.id === saved.id && each.failed_late);
 
-/** @type {(checkout: Checkout, seller: string, amount: number, stated: ReturnType<typeof sharesIn>) => Effect} */
+/** @type {(checkout: Checkout, seller: string, amount: number, stated: ReturnType<typeof sharesIn>) => Omit<Effect, "check"> & {check: () => Promise<string>}} */
 function refundEffect({ id, legs, currency }, seller, amount, stated) {
   atMost(amount, leftAt(legs, seller), currency);
   if (stated.total > amount) {
@@ -81,7 +105,7 @@ function refundEffect({ id, legs, currency }, seller, amount, stated) {
     sum: spelledOut(amount, currency),
     text,
     verb: `Refund ${money(amount, currency)}`,
-    check: isFunded || stated.total > 0 ? check : undefined,
+    check,
   };
 }
 
@@ -100,21 +124,29 @@ export function refund(checkout, refunds) {
   );
   /** @param {Field} field */
   const amountIn = (field) => minorUnits(field("amount"), currency);
+  /** @param {Field} field */
+  const effectOf = (field) => refundEffect(checkout, field("seller"), amountIn(field), sharesIn(field, currency));
+  let reviewed = "";
   ask(
     {
       title: `Refund checkout ${id}`,
       lead: "The fee and the tax go back in proportion, unless you give them. A refund can't be undone.",
       fields: [once.element, sellers, input(`Amount in ${currency}`, "amount"), ...shareFields(), reasonField()],
-      effect: (field) => refundEffect(checkout, field("seller"), amountIn(field), sharesIn(field, currency)),
+      effect: (field) => ({ ...effectOf(field), check: async () => (reviewed = await effectOf(field).check()) }),
     },
     async (field) => {
       const [seller, amount] = [field("seller"), amountIn(field)];
-      const left = async () => leftAt((await readCheckout(id)).legs, seller);
+      // The shard refuses too large an amount itself, but divides a funded one by what is left when it arrives.
+      const isDivided = !once.isInDoubt && legs.some((leg) => nameOf(leg) === seller && leg.funding);
+      const now = isDivided ? await effectOf(field).check() : reviewed;
+      if (now !== reviewed) {
+        throw new Error(`nothing was sent, since by now it ${now} Close this and look again`);
+      }
       const sent = await once.send(
         { seller, amount, ...sharesIn(field, currency).amounts, refund_reason: field("reason") },
         WAIT,
       );
-      return outcome(`Refund of ${money(amount, currency)} for ${id}`, once, sent, (failed) => whyUnpaid(failed, left));
+      return refundOutcome(id, seller, { ...sent, currency });
     },
   );
 }
@@ -122,15 +154,16 @@ export function refund(checkout, refunds) {
 const reasonField = () => input("Reason (optional)", "reason", "", false);
 
 /** @type {(checkout: Timeline, refunds: Refund[]) => Promise<void>} */
-export async function refundAll(checkout, refunds) {
-  const { id, currency } = checkout;
-  const place = location.hash;
+export function refundAll(checkout, refunds) {
   const isFunded = checkout.legs.some((leg) => isCaptured(leg) && leg.funding);
-  const preview = isFunded ? await readPreview(id) : [];
-  if (location.hash !== place || document.querySelector("dialog")) {
-    return;
-  }
-  const shown = isFunded && preview ? preview.reduce((all, leg) => all + leg.amount, 0) : refundableOf(checkout);
+  const read = isFunded ? readPreview(checkout.id) : Promise.resolve([]);
+  return askOnceRead(`Refund ${checkout.id}`, read, (preview) => askForAll(checkout, refunds, preview));
+}
+
+/** @type {(checkout: Timeline, refunds: Refund[], preview: LegPreview[] | undefined) => void} */
+function askForAll(checkout, refunds, preview) {
+  const { id, currency } = checkout;
+  const shown = preview?.length ? preview.reduce((all, leg) => all + leg.amount, 0) : refundableOf(checkout);
   const list = url`/v1/checkouts/${id}/full-refunds`;
   /** @type {Once<Transfer & {refunds: Refund[]}>} */
   const once = new Once("refund", list, (saved) => `of all that remained, ${money(saved.amount, currency)},`, {
@@ -158,13 +191,13 @@ export async function refundAll(checkout, refunds) {
     async (field) => {
       // Less remains after a lost answer, and the request must then be sent again.
       const now = refundableOf(await readCheckout(id));
-      if (now > shown) {
+      if (now > shown || (now < shown && !once.isInDoubt)) {
         throw new Error(`nothing was sent, since ${money(now, currency)} remains by now; close this and look again`);
       }
       const sent = await once.send({ refund_reason: field("reason"), max_amount: checkout.refundable && shown }, WAIT);
       return outcome(
         `Refund of ${money(sent.amount, currency)} for ${id}`,
-        once,
+        list,
         { ...sent, currency },
         async () => "the gateway declined some or all of it; the list of refunds shows which",
       );
@@ -238,8 +271,8 @@ function coverNotice(amount, currency) {
   return place;
 }
 
-/** @type {(seller: string, currency: string, payable: Amount) => void} */
-export function payOut(seller, currency, payable) {
+/** @type {(seller: string, currency: string, payable: Amount, kept?: number) => void} */
+export function payOut(seller, currency, payable, kept = 0) {
   const once = new Once(
     "payout",
     url`/v1/sellers/${seller}/payouts`,
@@ -249,32 +282,21 @@ export function payOut(seller, currency, payable) {
         saved.returned_amount ? `was made, but ${money(saved.returned_amount, saved.currency)} came back` : undefined,
     },
   );
-  const left = async () => {
-    /** @type {{balance: Amount}} */
-    const account = await get(url`/v1/accounts/seller:${seller}:payable?currency=${currency}`);
-    const free = BigInt(account.balance) - BigInt((await readSettings(seller))?.keep[currency] ?? 0);
-    return free > 0 ? free : 0;
-  };
   /** @param {Field} field */
   const amountIn = (field) => minorUnits(field("amount"), currency);
   ask(
     {
       title: `Pay out to ${seller}`,
-      lead: `${money(payable, currency)} is payable. A payout can't be undone.`,
+      lead: `${money(payable, currency)} is payable${kept ? `, and ${money(kept, currency)} must stay` : ""}. A payout can't be undone.`,
       fields: [once.element, coverNotice(payable, currency), input(`Amount in ${currency}`, "amount")],
       effect: (field) => ({
-        sum: spelledOut(atMost(amountIn(field), payable > 0 ? payable : 0, currency), currency),
+        sum: spelledOut(amountIn(field), currency),
+        check: async () => void atMost(amountIn(field), await readFree(seller, currency), currency),
         text: `goes to the bank of ${seller}.`,
         verb: `Pay out ${money(amountIn(field), currency)}`,
       }),
     },
-    async (field) => {
-      const amount = amountIn(field);
-      const sent = await once.send({ currency, amount }, WAIT);
-      return outcome(`Payout of ${money(amount, currency)} to ${seller}`, once, sent, (failed) =>
-        whyUnpaid(failed, left),
-      );
-    },
+    async (field) => payoutOutcome(seller, await once.send({ currency, amount: amountIn(field) }, WAIT)),
   );
 }
 
@@ -283,6 +305,10 @@ function runFate({ status, paid, currency }) {
   const sum = `${money(paid?.amount ?? 0, currency)} to ${plural(paid?.count ?? 0, "seller")}`;
   return { completed: `paid ${sum}`, canceled: `was canceled, having paid ${sum}` }[status] ?? "is still running";
 }
+
+/** @type {(terms: {currency: string, minimum: number, group?: string}) => Promise<{due: Tally, held: Tally, in_debt?: Tally, pay_in: Amount}>} */
+export const readRunPreview = ({ currency, minimum, group }) =>
+  get(`/v1/payout-run-preview${search({ currency, minimum: String(minimum), group })}`);
 
 /** Asks for the terms, and then shows what they come to. */
 export function startRun() {
@@ -300,11 +326,7 @@ export function startRun() {
     async (field, isOpen) => {
       const [currency, minimum] = [field("currency").toUpperCase(), field("minimum")];
       const terms = { currency, minimum: minorUnits(minimum, currency, 0), group: field("group") || undefined };
-      /** @type {{due: Tally, held: Tally, pay_in: Amount}} */
-      const { due, held, pay_in } = await get(
-        url`/v1/payout-run-preview?currency=${currency}&minimum=${String(terms.minimum)}` +
-          (terms.group ? url`&group=${terms.group}` : ""),
-      );
+      const { due, held, in_debt, pay_in } = await readRunPreview(terms);
       const isAllHeld = (await readHolds()).length > 0;
       if (!isOpen()) {
         return;
@@ -318,7 +340,7 @@ export function startRun() {
       );
       ask(
         {
-          title: `Pay ${money(due.amount, currency)} to ${plural(due.count, "seller")}`,
+          title: `Pay ${money(due.amount, currency)} to ${plural(due.count, "seller")}${terms.group ? ` of the group ${terms.group}` : ""}`,
           lead: "The run pays each balance as it finds it, and a payout can't be undone.",
           effect: {
             sum: money(due.amount, currency),
@@ -334,6 +356,13 @@ export function startRun() {
                 "warn",
                 `${money(held.amount, currency)} stays unpaid`,
                 `The payouts of ${plural(held.count, "seller")} are held.`,
+              ),
+            in_debt &&
+              in_debt.count > 0 &&
+              notice(
+                "warn",
+                `${money(in_debt.amount, currency)} stays unpaid`,
+                `The payouts of ${plural(in_debt.count, "seller")} are blocked by a debt in another currency.`,
               ),
           ],
         },

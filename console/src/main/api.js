@@ -117,6 +117,20 @@ export const call = async (method, path, body, isNew) =>
 /** @type {<T>(path: string) => Promise<T>} */
 export const get = (path) => call("GET", path);
 
+/** Undefined if there is no such thing. @type {<T>(path: string) => Promise<T | undefined>} */
+export const lookUp = (path) =>
+  get(path).catch((failure) =>
+    failure instanceof Problem && failure.status === 404 ? undefined : Promise.reject(failure),
+  );
+
+/** Undefined until the cluster's upgrade has brought this call. @type {<T>(path: string) => Promise<T | undefined>} */
+export const getIfUpgraded = (path) =>
+  get(path).catch((failure) =>
+    failure instanceof Problem && failure.message.includes("every node to run release")
+      ? undefined
+      : Promise.reject(failure),
+  );
+
 const isSameHistory = async () => /** @type {Session} */ (await get("/v1/session")).history === session.history;
 
 /** Totals may pass 2^53, where a number would round. @type {(name: string, value: unknown, context?: {source: string}) => unknown} */

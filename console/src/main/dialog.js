@@ -92,6 +92,19 @@ export function ask(question, action) {
   dialog.showModal();
 }
 
+/** For a question that needs the cluster's word first. The user may have moved on by then. @type {<T>(title: string, read: Promise<T>, then: (answer: T) => void) => Promise<void>} */
+export async function askOnceRead(title, read, then) {
+  const place = location.hash;
+  try {
+    const answer = await read;
+    if (location.hash === place && !document.querySelector("dialog")) {
+      then(answer);
+    }
+  } catch (failure) {
+    tellFailure(title, failure);
+  }
+}
+
 /** In a low window the dialog scrolls, and the error is at its end. @type {(error: Element, failure: unknown) => void} */
 function showError(error, failure) {
   error.textContent = sentence(failure);

@@ -107,7 +107,8 @@ async function refresh() {
     }
   } catch (failure) {
     if (failure instanceof Problem && failure.status === 401) {
-      signOut();
+      // Signing in again with the same key fails, and says why.
+      location.reload();
     } else if (mine === turn) {
       showTrouble(failure);
     }

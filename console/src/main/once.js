@@ -2,16 +2,20 @@
 //
 // Requests about one thing are numbered 1, 2, 3, and the cluster says which number is next. So a request that is still
 // on its way has the id that the next try gets, in any browser. One that has arrived is shown before another is made.
+// One that awaits approval keeps its number, which stays unused if it is rejected, so the numbers may have short gaps.
 
 /** @import { Transfer } from "./types.js" */
-import { Problem, call, get, session, signIn } from "./api.js";
+import { Problem, call, get, lookUp, session, signIn } from "./api.js";
 import { h } from "./dom.js";
 import { time } from "./format.js";
 import { notice } from "./parts.js";
+import { awaitedIn } from "./requests.js";
 import { forget, remember, unsettledIn } from "./unsettled.js";
 
 /** Of the earlier requests that failed, and again of the others. */
 const MAX_SHOWN = 3;
+/** So many requests about one thing can await approval in a row, which bounds the gaps in the numbers. */
+const MAX_GAP = 16;
 const NUMBERED = /^console-([0-9a-f]{8})-([0-9]+)$/;
 
 /** @param {{status: string}} saved */
@@ -36,6 +40,7 @@ export class Once {
   #another;
   /** @type {string | undefined} The one that the number is of. */
   #history;
+  #last = 0;
   #number = 0;
   #answered = 0;
   #wasSent = false;
@@ -56,8 +61,10 @@ export class Once {
    * @param {(saved: T) => string | undefined} [rules.fateOf] where its status doesn't tell it all
    * @param {(saved: T) => boolean} [rules.isAlike] false for one that this request can't be a repeat of
    * @param {boolean} [rules.isListed] false only if a second request can't repeat the first one's money
+   * @param {(entry: any) => T} [rules.ofEntry] for one that is only an entry in the books, and has no list or gateway
    */
-  constructor(noun, list, describe, { fateOf = () => undefined, isAlike = () => true, isListed = true } = {}) {
+  constructor(noun, list, describe, { fateOf = () => undefined, isAlike = () => true, isListed = true, ofEntry } = {}) {
+    this.ofEntry = ofEntry;
     this.isAlike = isAlike;
     this.isListed = isListed;
     this.fateOf = fateOf;
@@ -92,10 +99,32 @@ export class Once {
   #find = (number) => this.#read(this.#pathOf(number));
 
   /** @type {(path: string) => Promise<T | undefined>} */
-  #read = (path) =>
-    get(path).catch((failure) =>
-      failure instanceof Problem && failure.status === 404 ? undefined : Promise.reject(failure),
-    );
+  #read = (path) => lookUp(path).then((found) => (found ? this.#shaped(found) : undefined));
+
+  /** @type {(answer: unknown) => T} */
+  #shaped = (answer) => this.ofEntry?.(answer) ?? /** @type {T} */ (answer);
+
+  /** After a lost answer, the same request must be sent again, whatever has changed. */
+  get isInDoubt() {
+    return this.#wasSent;
+  }
+
+  /** @param {{id: string}} request @returns {number} 0 unless it is of the present history */
+  #numberOf({ id }) {
+    const [, history, number] = NUMBERED.exec(id) ?? [];
+    return history === this.#history ? Number(number) : 0;
+  }
+
+  /** @returns {Promise<T[]>} */
+  async #newest() {
+    if (!this.ofEntry) {
+      return (await get(`${this.list}?limit=100`))[`${this.noun}s`];
+    }
+    /** @type {T[]} */
+    const sent = unsettledIn(this.list);
+    const found = await Promise.all(sent.map(({ id }) => this.#read(`${this.list}/${id}`)));
+    return found.filter((saved) => saved !== undefined);
+  }
 
   /** That release kept the random id of each request whose answer was lost. */
   async #leftInDoubtByRelease03() {
@@ -108,8 +137,7 @@ export class Once {
 
   /** Their numbers may have gaps, and the cluster doesn't know every history that it has lost, so the list is read. */
   async #unansweredBeforeRestore() {
-    /** @type {T[]} */
-    const newest = this.isListed && this.#history ? (await get(`${this.list}?limit=100`))[`${this.noun}s`] : [];
+    const newest = this.isListed && this.#history ? await this.#newest() : [];
     return newest.flatMap((saved) => {
       const [, history, number] = NUMBERED.exec(saved.id) ?? [];
       const isNews = Number(number) > this.#answeredIn(history) || saved.status === "pending";
@@ -124,23 +152,41 @@ export class Once {
   /** What this browser sent to an earlier history, and the present one lacks. @returns {Promise<T[]>} */
   async #lostInRestore() {
     /** @type {T[]} */
-    const sent = unsettledIn(this.list);
+    const sent = this.ofEntry ? [] : unsettledIn(this.list);
     const old = sent.filter(({ id }) => NUMBERED.exec(id)?.[1] !== this.#history);
     const found = await Promise.all(old.map(({ id }) => this.#read(`${this.list}/${id}`)));
     return old.filter((_, index) => !found[index]).map((each) => ({ ...each, status: "lost" }));
   }
 
-  async #lastUsed() {
-    let [used, free] = [0, 1];
+  /** @param {number} [known] a number that is used @returns {Promise<number>} */
+  async #lastUsed(known = 0) {
+    let [used, free] = [known, known + 1];
     while (await this.#find(free)) {
-      [used, free] = [free, free * 2];
+      [used, free] = [free, free * 2 - known];
     }
     while (free - used > 1) {
       const middle = Math.floor((used + free) / 2);
       [used, free] = (await this.#find(middle)) ? [middle, free] : [used, middle];
     }
-    return used;
+    const beyond = await Promise.all(Array.from({ length: MAX_GAP }, (_, index) => this.#find(free + 1 + index)));
+    return beyond.some(Boolean) ? this.#lastUsed(free + 1 + beyond.findLastIndex(Boolean)) : used;
   }
+
+  /** The first that no approval keeps. A request of this browser's that may be on its way keeps its own. @type {(last: number, awaited: T[]) => number} */
+  #freeAfter(last, awaited) {
+    const kept = awaited.map((each) => this.#numberOf(each));
+    /** @type {T[]} */
+    const sent = unsettledIn(this.list);
+    let number = Math.max(last + 1, ...sent.map((each) => this.#numberOf(each)));
+    while (kept.includes(number)) {
+      number++;
+    }
+    return number;
+  }
+
+  #isTaken = async () =>
+    Boolean(await this.#find(this.#number)) ||
+    (await awaitedIn(this.list)).some((each) => this.#numberOf(each) === this.#number);
 
   /** The newest first, and one more that may have paid than can be shown. @param {number} last */
   async #unansweredUpTo(last) {
@@ -161,11 +207,15 @@ export class Once {
     if (await this.#isOfLostHistory()) {
       this.#follow();
     }
+    // One that is approved between these two reads is found by both.
+    const open = /** @type {T[]} */ (await awaitedIn(this.list));
     const last = await this.#lastUsed();
+    const awaited = open.filter(({ id }) => NUMBERED.test(id));
     const inDoubt = await this.#leftInDoubtByRelease03();
     const restored = await this.#unansweredBeforeRestore();
     this.#lost = await this.#lostInRestore();
     const earlier = [
+      ...awaited,
       ...this.#lost,
       ...inDoubt,
       ...(await this.#unansweredUpTo(last)),
@@ -180,7 +230,7 @@ export class Once {
     this.#another = made.length > 0 ? /** @type {HTMLInputElement} */ (h("input", { type: "checkbox" })) : undefined;
     this.element.replaceChildren(
       ...[...made.slice(0, MAX_SHOWN), ...failed.slice(0, MAX_SHOWN)].map((saved) => this.#noticeOf(saved)),
-      ...(session.recovering && this.isListed
+      ...(session.recovering && this.isListed && !this.ofEntry
         ? [
             notice(
               "warn",
@@ -194,18 +244,17 @@ export class Once {
         : []),
       ...(this.#another ? [h("label.tick", {}, this.#another, `This is another ${this.noun}, on top of that`)] : []),
     );
-    [this.#number, this.#wasSent] = [last + 1, false];
+    [this.#last, this.#number, this.#wasSent] = [last, this.#freeAfter(last, awaited), false];
   }
 
   /** @param {T} saved */
   #noticeOf(saved) {
-    const usual =
-      {
-        failed: "failed",
-        pending: "is saved, and waits for the gateway",
-        lost: "isn't in the restored books, but the gateway may still pay it; look there first",
-      }[saved.status] ?? "was made";
-    const fate = this.fateOf(saved) ?? usual;
+    const unmade = {
+      awaiting_approval: "awaits approval",
+      lost: "isn't in the restored books, but the gateway may still pay it; look there first",
+    }[saved.status];
+    const usual = { failed: "failed", pending: "is saved, and waits for the gateway" }[saved.status] ?? "was made";
+    const fate = unmade ?? this.fateOf(saved) ?? usual;
     return notice(
       "warn",
       `An earlier ${this.noun} ${this.describe(saved)} ${fate}`,
@@ -222,7 +271,7 @@ export class Once {
       !(await this.#hasShownAllRestored())
     ) {
       await this.#catchUp();
-    } else if (!this.#wasSent && (await this.#find(this.#number))) {
+    } else if (!this.#wasSent && (await this.#isTaken())) {
       return this.#refuseAfterOther();
     }
     if (!this.#history) {
@@ -234,6 +283,9 @@ export class Once {
     if (this.#another?.checked === false) {
       throw new Error(`nothing was sent; tick the box if you mean another ${this.noun}`);
     }
+    if (this.#number > this.#last + 1 + MAX_GAP) {
+      throw new Error(`nothing was sent, since over ${MAX_GAP} such ${this.noun}s await approval; have those decided`);
+    }
     const wasInDoubt = this.#wasSent;
     const path = this.#pathOf(this.#number);
     if (this.isListed) {
@@ -243,17 +295,19 @@ export class Once {
     /** @type {T} */
     let saved;
     try {
-      saved = await call("PUT", path + query, body, this.#hasShownAllRestored);
+      saved = this.#shaped(await call("PUT", path + query, body, this.#hasShownAllRestored));
     } catch (failure) {
       if (
         failure instanceof Problem &&
-        (failure.code === "id_reused" || (failure.code === "old_era" && !(await this.#hasShownAllRestored())))
+        (["id_reused", "other_awaits_approval"].includes(failure.code ?? "") ||
+          (failure.code === "old_era" && !(await this.#hasShownAllRestored())))
       ) {
         return this.#refuseAfterOther();
       }
       const status = failure instanceof Problem ? failure.status : 0;
       // A refusal speaks only for its own request, and not for an earlier one under the same id.
-      if (!wasInDoubt && ((status >= 400 && status < 500) || status === 503)) {
+      const isRefused = !wasInDoubt && ((status >= 400 && status < 500) || status === 503);
+      if (isRefused || (failure instanceof Problem && failure.code === "awaiting_approval")) {
         forget(path);
         this.#wasSent = false;
         throw failure;
@@ -272,7 +326,7 @@ export class Once {
       this.#restored.forEach((number, history) => localStorage.setItem(this.#answeredItem(history), String(number)));
       this.#oldItems.forEach((item) => localStorage.removeItem(item));
     }
-    [this.#number, this.#wasSent] = [this.#number + 1, false];
+    [this.#last, this.#number, this.#wasSent] = [this.#number, this.#number + 1, false];
     return saved;
   }
 

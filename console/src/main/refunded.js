@@ -2,33 +2,52 @@
 
 /** @import { Checkout, Leg, Refund, Timeline } from "./types.js" */
 import { get, url } from "./api.js";
-import { quiet, sum } from "./parts.js";
+import { badge, quiet, sum } from "./parts.js";
 import { nameOf } from "./shares.js";
+
+/** @typedef {[string, (each: Checkout) => Element, "number"?][]} Totals A list's columns of amount and status. */
 
 /** @param {Leg} leg */
 export const isDropped = (leg) => ["canceled", "declined", "reversed", "failed_later"].includes(leg.status);
 
 /** Gives a leg whose capture failed after all a status that says so, and each leg what it has left. @type {(checkout: Timeline) => Timeline} */
 export function withLateFailures(checkout) {
-  const failed = checkout.operations.filter((each) => each.kind === "capture" && each.failed_late);
   const legs = checkout.legs.map((leg, index) => ({
     ...leg,
-    status: failed.some((each) => nameOf(each) === nameOf(leg)) ? "failed_later" : leg.status,
+    status: checkout.failed_legs?.includes(index) ? "failed_later" : leg.status,
     left: checkout.refundable?.[index],
   }));
   return { ...checkout, legs };
 }
 
-/** A list doesn't tell of late failures, and each timeline does. @type {(checkouts: Checkout[]) => Promise<(each: Checkout) => Element>} */
+/** @type {(id: string) => Promise<Timeline>} */
+export const readCheckout = async (id) => withLateFailures(await get(url`/v1/checkouts/${id}/timeline`));
+
+/** @param {Checkout} checkout */
+const hasLateFailure = ({ legs }) => legs.some((leg) => leg.status === "failed_later");
+
+/** The API's own stays `completed`, even if nothing is left of the sale. @param {Checkout} checkout */
+export const statusOf = (checkout) =>
+  checkout.status === "completed" && hasLateFailure(checkout) && checkout.legs.every(isDropped)
+    ? "failed_later"
+    : checkout.status;
+
+/** A list doesn't tell of late failures, and each timeline does. @type {(checkouts: Checkout[]) => Promise<Totals>} */
 export async function readTotals(checkouts) {
   /** @param {Checkout} each */
-  const read = async (each) =>
-    each.legs.some(isCaptured) ? withLateFailures(await get(url`/v1/checkouts/${each.id}/timeline`)) : each;
+  const read = async (each) => (each.legs.some(isCaptured) ? readCheckout(each.id) : each);
   const all = await Promise.allSettled(checkouts.map(read));
-  return (each) => {
-    const now = all[checkouts.indexOf(each)];
-    return now?.status === "fulfilled" ? sum(totalOf(now.value), each.currency) : quiet("Unknown");
+  /** @param {Checkout} each */
+  const now = (each) => {
+    const result = all[checkouts.indexOf(each)];
+    return result?.status === "fulfilled" ? result.value : undefined;
   };
+  /** @param {Checkout | undefined} known */
+  const amount = (known) => (known ? sum(totalOf(known), known.currency) : quiet("Unknown"));
+  return [
+    ["Amount", (each) => amount(now(each)), "number"],
+    ["Status", (each) => badge(statusOf(now(each) ?? each))],
+  ];
 }
 
 /** What a sale comes to, less the legs that were dropped or reduced. For an undone one, what was ordered. @param {Checkout} checkout */

@@ -1,24 +1,19 @@
 // A seller's reserve and payout settings, and the ends of a debt.
 
 /** @import { Field } from "./dialog.js" */
-/** @import { Balance, Settings } from "./types.js" */
+/** @import { Balance, Entry, Settings, Transfer } from "./types.js" */
 import { may } from "./actions.js";
 import { atMost, minorUnits, spelledOut } from "./amounts.js";
-import { Problem, call, get, url } from "./api.js";
+import { call, getIfUpgraded, url } from "./api.js";
 import { ask, choice, input } from "./dialog.js";
 import { digitsOf, duration, money } from "./format.js";
-import { newId } from "./once.js";
+import { Once } from "./once.js";
 import { button, facts, notice, section } from "./parts.js";
 
 const DAY_S = 86_400;
 
 /** There are none before the cluster's upgrade. @type {(seller: string) => Promise<Settings | undefined>} */
-export const readSettings = (seller) =>
-  get(url`/v1/sellers/${seller}/settings`).catch((/** @type {unknown} */ error) => {
-    if (!(error instanceof Problem && error.message.includes("every node to run release"))) {
-      throw error;
-    }
-  });
+export const readSettings = (seller) => getIfUpgraded(url`/v1/sellers/${seller}/settings`);
 
 /** @type {(field: Field, name: string, factor: number) => number} */
 function scaled(field, name, factor) {
@@ -71,40 +66,46 @@ function change({ seller, version, reserve, keep, payout_group, block_if_in_debt
 export const settingsButton = (settings, currency) =>
   settings !== undefined && may("payouts") && button("Settings", () => change(settings, currency));
 
+/** @param {Partial<Settings>} settings */
+export const settingsFacts = ({ reserve, keep = {}, payout_group, block_if_in_debt }) =>
+  facts({
+    Reserve: reserve ? `${reserve.bps / 100}% for ${duration(reserve.hold_s * 1000)}` : "None",
+    "Payouts leave": Object.entries(keep)
+      .map(([currency, amount]) => money(amount, currency))
+      .join(", "),
+    "Payout group": payout_group,
+    "While in debt": block_if_in_debt && "Payouts are blocked",
+  });
+
 /** @param {Settings} [settings] */
 export const settingsSection = (settings) =>
-  settings !== undefined &&
-  settings.version > 0 &&
-  section(
-    "Risk settings",
-    null,
-    facts({
-      Reserve: settings.reserve
-        ? `${settings.reserve.bps / 100}% for ${duration(settings.reserve.hold_s * 1000)}`
-        : "None",
-      "Payouts leave": Object.entries(settings.keep)
-        .map(([currency, amount]) => money(amount, currency))
-        .join(", "),
-      "Payout group": settings.payout_group,
-      "While in debt": settings.block_if_in_debt && "Payouts are blocked",
-    }),
-  );
+  settings !== undefined && settings.version > 0 && section("Risk settings", null, settingsFacts(settings));
 
 const ENDS = [
-  { list: "repayments", verb: "Record a repayment", text: "has reached the platform's bank from the seller." },
-  { list: "write-offs", verb: "Write off", text: "becomes the platform's loss." },
+  { noun: "repayment", verb: "Record a repayment", text: "has reached the platform's bank from the seller." },
+  { noun: "write-off", verb: "Write off", text: "becomes the platform's loss." },
 ];
 
+/** @type {(entry: Entry & {repayment?: string, write_off?: string}) => Transfer} */
+const settlementIn = ({ repayment, write_off, currency, postings, posted_at }) => ({
+  id: repayment ?? write_off ?? "",
+  status: "posted",
+  currency,
+  amount: postings.reduce((all, { debit }) => all + debit, 0),
+  created_at: posted_at,
+});
+
 /** @type {(seller: string, currency: string, owed: bigint, end: (typeof ENDS)[number]) => void} */
-function settle(seller, currency, owed, { list, verb, text }) {
-  const id = newId("console");
+function settle(seller, currency, owed, { noun, verb, text }) {
+  const list = url`/v1/sellers/${seller}/${noun}s`;
+  const once = new Once(noun, list, (saved) => `of ${money(saved.amount, saved.currency)}`, { ofEntry: settlementIn });
   /** @param {Field} field */
   const amountIn = (field) => atMost(minorUnits(field("amount"), currency), owed, currency);
   ask(
     {
       title: `The debt of ${seller}`,
       lead: `${money(owed, currency)} is owed.`,
-      fields: [input(`Amount in ${currency}`, "amount"), input("Reason", "reason")],
+      fields: [once.element, input(`Amount in ${currency}`, "amount"), input("Reason", "reason")],
       effect: (field) => ({
         sum: spelledOut(amountIn(field), currency),
         text,
@@ -112,9 +113,8 @@ function settle(seller, currency, owed, { list, verb, text }) {
       }),
     },
     async (field) => {
-      const body = { currency, amount: amountIn(field), reason: field("reason") };
-      await call("PUT", url`/v1/sellers/${seller}/${list}/${id}`, body);
-      return `The debt is lower by ${money(body.amount, currency)}.`;
+      const saved = await once.send({ currency, amount: amountIn(field), reason: field("reason") });
+      return `The debt is lower by ${money(saved.amount, saved.currency)}.`;
     },
   );
 }

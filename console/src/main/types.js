@@ -62,6 +62,7 @@
  * @property {{number: number, status: string, gateway: string, payment_method?: string, decline_code?: string}[]} [attempts]
  * @property {number} total
  * @property {boolean} [per_leg]
+ * @property {boolean} [one_capture]
  * @property {Leg[]} legs
  * @property {string} created_at
  * @property {string} [finished_at]
@@ -81,14 +82,14 @@
  * @property {number} amount
  * @property {number} attempt
  * @property {string} reference
- * @property {"open" | "succeeded" | "declined"} status
+ * @property {"open" | "succeeded" | "declined" | "abandoned"} status
  * @property {number} [open_for_ms]
  * @property {string} [gateway_operation]
  * @property {boolean} [failed_late]
  * @property {Progress} [progress]
  */
 
-/** @typedef {Checkout & {phase: string, shard: number, times_out_at?: string, operations: Operation[], gateway?: string, abandoned_gateways: string[], refundable?: number[], key?: string, actor?: string}} Timeline */
+/** @typedef {Checkout & {phase: string, shard: number, times_out_at?: string, operations: Operation[], gateway?: string, abandoned_gateways: string[], refundable?: number[], failed_legs?: number[], key?: string, actor?: string}} Timeline */
 
 /**
  * @typedef {object} Entry
@@ -102,12 +103,13 @@
  * @property {string} [refund]
  * @property {string} [payout]
  * @property {string} [reason]
+ * @property {string} [for_checkout]
  * @property {{account: string, debit: number, credit: number}[]} postings
  */
 
 /** @typedef {{payable: Amount, in_transit: Amount, pending: Amount, reserve?: Amount}} Balance */
 /** @typedef {{seller: string, version: number, reserve?: {bps: number, hold_s: number}, keep: Record<string, number>, payout_group?: string, block_if_in_debt: boolean}} Settings */
-/** @typedef {{checkout: string, seller: string, status: string, currency: string, amount: number, payable_at?: string, released_at?: string}} Funds */
+/** @typedef {{checkout: string, seller: string, status: string, currency: string, amount: number, to_reserve?: number, payable_at?: string, released_at?: string}} Funds */
 /** @typedef {{seller: string, currency: string, owed: Amount, pending: Amount}} Debt */
 /** @typedef {Entry & {payable_change: Amount, balance: Balance}} StatementLine */
 /** @typedef {Paged & {total_entries: number, opening: Balance, closing: Balance, entries: StatementLine[]}} Statement */
@@ -115,7 +117,7 @@
 /** @typedef {{id: string, status: string, seller?: string, reason: string, key: string, created_at: string}} Hold */
 /** @typedef {{count: number, amount: Amount}} Tally */
 /** @typedef {{id: string, status: string, currency: string, minimum: number, group?: string}} Terms */
-/** @typedef {Terms & {created_at: string, accounts?: number, examined?: number, sellers?: number, sellers_examined?: number, returned?: Tally, finished_at?: string, on_hold?: boolean, gateway_retired?: boolean, pending?: Tally, paid?: Tally, declined?: Tally, held?: Tally}} Run */
+/** @typedef {Terms & {created_at: string, accounts?: number, examined?: number, sellers?: number, sellers_examined?: number, returned?: Tally, finished_at?: string, on_hold?: boolean, gateway_retired?: boolean, pending?: Tally, paid?: Tally, declined?: Tally, held?: Tally, in_debt?: Tally}} Run */
 /** @typedef {Terms & {every_s?: number, cron?: string, time_zone?: string, next_at?: string}} Schedule */
 /** @typedef {{debits: Amount, credits: Amount}} Sides */
 /** @typedef {Sides & {currency: string, accounts: (Sides & {account: string, balance: Amount})[]}} TrialBalance */
@@ -157,6 +159,21 @@
  */
 
 /** @typedef {Party & {id: string, type: string, gateway_operation: string, parent?: string, checkout?: string, refund?: string, payout?: string, currency: string, amount: number, booked_at: string, legs?: (Party & {amount: number})[]}} LateFact */
+
+/**
+ * @typedef {object} Approval
+ * @property {string} id
+ * @property {string} status
+ * @property {"approval_above" | "daily_amount" | "unbounded"} cause
+ * @property {string} [currency]
+ * @property {number} [amount]
+ * @property {{method: string, path: string, body?: Record<string, any>}} request
+ * @property {string} key
+ * @property {string} [actor]
+ * @property {string} created_at
+ * @property {boolean} [may_decide]
+ * @property {string} [error_detail]
+ */
 
 /** @typedef {{name: string, address: string, zone: string, roles: string[], cores: number, state: string, alive: boolean, impaired: boolean, failing_checks: {check: string, detail: string}[]}} Member */
 /** @typedef {{id: number, kind: string, replicas: string[], replica_states: string[], leader?: string, move?: {from: string, to: string}}} Shard */

@@ -1,13 +1,25 @@
 // Who did what.
 
-/** @import { Paged, Party, Place } from "../types.js" */
-import { get, search } from "../api.js";
+/** @import { Approval, Paged, Party, Place } from "../types.js" */
+import { get, lookUp, search, url } from "../api.js";
 import { h } from "../dom.js";
 import { time, words } from "../format.js";
 import { checkoutLink, empty, filterField, filters, heading, name, pager, quiet, sum, table } from "../parts.js";
+import { subjectOf } from "../requests.js";
 import { partyLink } from "../shares.js";
 
-/** @typedef {Party & {id: string, type: string, timestamp: string, key: string, actor?: string, approved_by?: string, subject?: string, checkout?: string, currency?: string, amount?: number}} Act */
+/** @typedef {Party & {id: string, type: string, timestamp: string, key: string, actor?: string, approved_by?: string, subject?: string, checkout?: string, currency?: string, amount?: number, kind?: string}} Act */
+
+/** An approval's act has only its id, and what counted against the key's limits. @type {(acts: Act[]) => Promise<Act[]>} */
+const withRequests = (acts) =>
+  Promise.all(
+    acts.map(async (act) => {
+      /** @type {Approval | undefined} */
+      const approval =
+        act.type.startsWith("approval.") && act.subject ? await lookUp(url`/v1/approvals/${act.subject}`) : undefined;
+      return approval ? { ...act, ...subjectOf(approval) } : act;
+    }),
+  );
 
 /** @param {Place} place */
 export async function auditPage({ query }) {
@@ -18,6 +30,7 @@ export async function auditPage({ query }) {
   const page = isBackwards
     ? { events: [] }
     : await get(`/v1/audit${search({ from, to, key, actor, limit: "50", after: query.get("after") })}`);
+  const events = await withRequests(page.events);
   return [
     heading("Audit", "Who asked for what, oldest first. Days are in UTC."),
     filters(
@@ -30,7 +43,7 @@ export async function auditPage({ query }) {
     isBackwards && h("p.error", { role: "alert" }, "The last day is before the first."),
     !isBackwards &&
       table(
-        page.events,
+        events,
         [
           ["Time (UTC)", (each) => quiet(time(each.timestamp))],
           [
@@ -42,6 +55,7 @@ export async function auditPage({ query }) {
             "What",
             (each) => [
               words(each.type.replace(/^(payout|refund)\.created$/, "$1.requested").replace(".", "_")),
+              each.kind && h("div", {}, each.kind),
               each.subject && h("div.quiet", {}, name(each.subject)),
             ],
           ],

@@ -4,7 +4,7 @@
 /** @import { Checkout, LateFact, Paged, Place } from "../types.js" */
 import { may } from "../actions.js";
 import { atMost, spelledOut } from "../amounts.js";
-import { Problem, call, get, search, url } from "../api.js";
+import { Problem, call, get, lookUp, search, url } from "../api.js";
 import { ask } from "../dialog.js";
 import { h } from "../dom.js";
 import { money, time, words } from "../format.js";
@@ -86,10 +86,7 @@ function isWon({ amount }, facts) {
 }
 
 /** @type {(chargeback: LateFact) => Promise<{fee: number, tax: number, platform_share: number} | undefined>} */
-const readAllocation = (chargeback) =>
-  get(allocationOf(chargeback)).catch((failure) =>
-    failure instanceof Problem && failure.status === 404 ? undefined : Promise.reject(failure),
-  );
+const readAllocation = (chargeback) => lookUp(allocationOf(chargeback));
 
 /** Why its cost can't be taken over, or empty. @param {LateFact} chargeback */
 async function whySettled(chargeback) {

@@ -5,16 +5,16 @@ import { Problem, call, get, session, url } from "../api.js";
 import { hidesUndoing } from "../cancels.js";
 import { h } from "../dom.js";
 import { codeOf, duration, money, sentence, time, words } from "../format.js";
-import { legActions } from "../legs.js";
+import { legActions, sharedCaptureNotice } from "../legs.js";
 import { badge, button, code, facts, heading, name, notice, quiet, section, table } from "../parts.js";
-import { isDropped, leftOf, refundableOf, totalOf, waitingOf, withLateFailures } from "../refunded.js";
+import { isDropped, leftOf, readCheckout, refundableOf, statusOf, totalOf, waitingOf } from "../refunded.js";
 import { nameOf, partyLink, tenders } from "../shares.js";
 import { perform } from "../toasts.js";
 import { CAUSES } from "./checkouts.js";
 import { pendingOfCheckout } from "./pending.js";
 import { labels, readRefunds, refundsSection } from "./refunds.js";
 import { searchPage } from "./search.js";
-import { timeline } from "./timeline.js";
+import { isAbandoned, timeline } from "./timeline.js";
 
 /** The page mustn't wait for the ledger: a silent one may be why the checkout is stuck. */
 const ENTRIES_WAIT_MS = 1500;
@@ -104,7 +104,11 @@ const attempts = (checkout) =>
     null,
     table(checkout.attempts, [
       ["Attempt", ({ number }) => String(number)],
-      ["Status", ({ status }) => badge(status)],
+      [
+        "Status",
+        ({ number, status }) =>
+          badge(isAbandoned(checkout) && number === checkout.attempts?.length ? "abandoned" : status),
+      ],
       ["Payment method", ({ payment_method }) => payment_method && code(payment_method)],
       ["Gateway", ({ gateway }) => name(gateway)],
       ["Decline code", ({ decline_code }) => decline_code && code(decline_code), "wide"],
@@ -164,7 +168,7 @@ export async function checkoutPage({ id, query }) {
   /** @type {Timeline} */
   let checkout;
   try {
-    checkout = withLateFailures(await get(url`/v1/checkouts/${id}/timeline`));
+    checkout = await readCheckout(id);
   } catch (failure) {
     if (failure instanceof Problem && failure.status === 404) {
       const mayBeLost = failure.code === "maybe_lost";
@@ -186,7 +190,7 @@ export async function checkoutPage({ id, query }) {
   return [
     h("a.crumb", { href: "#/checkouts" }, "Checkouts"),
     heading(
-      [money(totalOf(checkout), checkout.currency), quiet(codeOf(checkout.currency)), badge(checkout.status)],
+      [money(totalOf(checkout), checkout.currency), quiet(codeOf(checkout.currency)), badge(statusOf(checkout))],
       code(checkout.id),
       actions(checkout, list.refunds),
     ),
@@ -200,6 +204,7 @@ export async function checkoutPage({ id, query }) {
           "That is saved. Its status changes once the gateway has answered.",
         ),
       why(checkout),
+      sharedCaptureNotice(checkout),
       waitingRefunds(checkout, list.refunds),
     ),
     section("Legs", null, legs(checkout, list.refunds)),

@@ -1,9 +1,9 @@
+/** @import { Totals } from "../refunded.js" */
 /** @import { Checkout, CheckoutList, Paged, Place, TransferList } from "../types.js" */
 import { get, search, session } from "../api.js";
 import { h } from "../dom.js";
 import { count, duration, plural, time, words } from "../format.js";
 import {
-  badge,
   checkoutLink,
   empty,
   heading,
@@ -41,20 +41,17 @@ export const CAUSES = {
 
 const AGES = { "10 s": "10", "1 min": "60", "10 min": "600", "1 h": "3600" };
 
-/** @typedef {(each: Checkout) => Element} Total */
-
 /** @param {Checkout} checkout */
 const took = ({ created_at, finished_at = created_at }) => duration(Date.parse(finished_at) - Date.parse(created_at));
 
 const unknown = () => empty("Unknown", "The shards that answered have none.");
 
-/** @type {(list: CheckoutList, total: Total) => Element} */
+/** @type {(list: CheckoutList, total: Totals) => Element} */
 const recentTable = ({ checkouts, silent_shards }, total) =>
   table(
     checkouts,
     [
-      ["Amount", total, "number"],
-      ["Status", (each) => badge(each.status)],
+      ...total,
       ["Checkout", (each) => [checkoutLink(each.id), each.reason && quiet(` ${words(each.reason)}`)], "wide"],
       ["Shopper", (each) => name(each.shopper)],
       ["Sellers", (each) => count(each.legs.length), "number"],
@@ -69,13 +66,12 @@ const recentTable = ({ checkouts, silent_shards }, total) =>
         ),
   );
 
-/** @type {(list: CheckoutList, forS: string, total: Total) => Element} */
+/** @type {(list: CheckoutList, forS: string, total: Totals) => Element} */
 const stuckTable = ({ checkouts, silent_shards }, forS, total) =>
   table(
     checkouts,
     [
-      ["Amount", total, "number"],
-      ["Status", (each) => badge(each.status)],
+      ...total,
       ["Checkout", (each) => checkoutLink(each.id)],
       ["Why", (each) => CAUSES[each.waiting?.cause ?? ""], "wide"],
       ["Open calls", (each) => count(each.waiting?.open_calls ?? 0), "number"],
@@ -112,15 +108,20 @@ const TABS = { Recent: "#/checkouts", Waiting: "#/checkouts?show=waiting", Stuck
 /** @param {URLSearchParams} query */
 async function waitingPage(query) {
   /** @type {Paged & {checkouts: Checkout[]}} */
-  const list = await get(`/v1/waiting-checkouts${search({ limit: "25", after: query.get("after") })}`);
+  const list = await get(`/v1/waiting-checkouts${search({ limit: "100", after: query.get("after") })}`);
   return [
     heading("Checkouts", "Those that wait for a shopper's 3-D Secure, or to be captured."),
     tabs("Waiting", TABS),
+    (list.more || query.has("after")) &&
+      notice(
+        "warn",
+        "This is a part of the list",
+        "A checkout moves when it changes or the gateway is asked about it, so the pages together may miss some.",
+      ),
     table(
       list.checkouts,
       [
-        ["Amount", await readTotals(list.checkouts), "number"],
-        ["Status", (each) => badge(each.status)],
+        ...(await readTotals(list.checkouts)),
         ["Checkout", (each) => checkoutLink(each.id)],
         ["Why", (each) => CAUSES[each.waiting?.cause ?? ""], "wide"],
         ["Created (UTC)", (each) => quiet(time(each.created_at)), "number"],

@@ -62,7 +62,7 @@ function edit(known) {
     const given = ["url", "key", "webhook_secret"].filter((each) => field(each));
     const body = Object.fromEntries(given.map((each) => [each, field(each)]));
     /** @type {Gateway} */
-    const saved = await call("PUT", url`/v1/gateways/${known?.name ?? field("name")}`, body);
+    const saved = await call("PUT", url`/v1/gateways/${known?.name ?? field("name")}`, { ...body, rename: false });
     return `Saved ${saved.name}.`;
   });
 }

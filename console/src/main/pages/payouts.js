@@ -5,7 +5,7 @@ import { h } from "../dom.js";
 import { count, duration, time } from "../format.js";
 import { holdButton, holdNotices, readHolds } from "../holds.js";
 import { badge, button, code, empty, heading, notice, pager, quiet, section, sum, table } from "../parts.js";
-import { cameBack, paidWhom, readPaused, unreached, whyWaiting } from "./run.js";
+import { blocked, cameBack, paidWhom, readPaused, unreached, whyWaiting } from "./run.js";
 
 /** A list leaves out the progress of an open run. @type {(run: Run) => Promise<Run>} */
 const withProgress = async (run) => (run.paid ? run : get(url`/v1/payout-runs/${run.id}`));
@@ -26,7 +26,13 @@ const runTable = (runs, paused) =>
         (run) =>
           [
             h("a.id", { href: url`#/payouts/${run.id}` }, run.id),
-            [cameBack(run), unreached(run), ...whyWaiting(run, paused)]
+            [
+              run.group && `For the group ${run.group}`,
+              cameBack(run),
+              blocked(run),
+              unreached(run),
+              ...whyWaiting(run, paused),
+            ]
               .filter(Boolean)
               .map((reason) => h("div.quiet", {}, reason)),
           ].flat(),

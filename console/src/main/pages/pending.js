@@ -1,34 +1,61 @@
 // What isn't payable yet, and who is in debt.
 
 /** @import { Child } from "../dom.js" */
-/** @import { Debt, Entry, Funds, Leg, Paged, Place, Timeline } from "../types.js" */
+/** @import { Debt, Entry, Funds, Leg, Paged, Place, Statement, Timeline } from "../types.js" */
 import { may } from "../actions.js";
 import { spelledOut } from "../amounts.js";
 import { call, get, search, url } from "../api.js";
 import { ask } from "../dialog.js";
+import { h } from "../dom.js";
 import { money, time } from "../format.js";
 import { badge, button, checkoutLink, empty, pager, quiet, section, sellerLink, sum, table } from "../parts.js";
 
 const PAGE_ROWS = "25";
 
+/** Empty if the seller's latest entries have none. @type {(released: Funds) => Promise<string>} */
+async function heldOf({ checkout, seller, currency }) {
+  /** @type {Statement} */
+  const { entries } = await get(url`/v1/sellers/${seller}/statement?currency=${currency}&order=newest&limit=100`);
+  const held = entries.find((line) => line.kind === "reserve_held" && line.for_checkout === checkout);
+  return held ? ` ${money(-BigInt(held.payable_change), currency)} of it went to the reserve.` : "";
+}
+
 /** @param {Funds} funds */
-const release = ({ checkout, seller, amount, currency }) =>
+function whereTo({ seller, amount, currency, to_reserve }) {
+  if (to_reserve === undefined) {
+    return "A reserve, if the seller has one, takes its share.";
+  }
+  const payable = `${money(amount - to_reserve, currency)} becomes payable to ${seller}`;
+  return to_reserve ? `${payable}, and ${money(to_reserve, currency)} goes to their reserve.` : `${payable}.`;
+}
+
+/** @param {Funds} funds */
+function release(funds) {
+  const { checkout, seller, amount, currency } = funds;
+  const leg = url`/v1/checkouts/${checkout}/legs/${seller}`;
+  const division = h("p", {}, whereTo(funds));
+  get(`${leg}/funds?preview=release`).then(
+    (now) => (division.textContent = whereTo(/** @type {Funds} */ (now))),
+    () => division.append(" That can't be read now."),
+  );
   ask(
     {
       title: `Release ${money(amount, currency)} to ${seller}`,
-      lead: "It can then be paid out. A release can't be undone.",
+      lead: "A release can't be undone.",
+      fields: division,
       effect: {
         sum: spelledOut(amount, currency),
-        text: `becomes payable to ${seller}.`,
+        text: `leaves the pending funds of ${seller}.`,
         verb: `Release ${money(amount, currency)}`,
       },
     },
     async () => {
       /** @type {Funds} */
-      const released = await call("POST", url`/v1/checkouts/${checkout}/legs/${seller}/release`);
-      return `${money(released.amount, currency)} is released.`;
+      const released = await call("POST", `${leg}/release`);
+      return `${money(released.amount, currency)} is released.${await heldOf(released).catch(() => "")}`;
     },
   );
+}
 
 /** @type {[string, (funds: Funds) => Child, ("number" | "wide")?][]} */
 const FUNDS_COLUMNS = [

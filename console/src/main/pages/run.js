@@ -68,6 +68,18 @@ export function cameBack({ returned, currency }) {
 /** The sum also has the parts of sellers who didn't get all. @param {Run} run */
 export const paidWhom = ({ paid }) => `${plural(paid?.count ?? 0, "seller")} paid in full`;
 
+/** @param {{status: string, currency: string, returned_amount?: number}} payout */
+export const payoutStatus = ({ status, currency, returned_amount }) => [
+  badge(status),
+  returned_amount !== undefined && h("div.quiet", {}, `${money(returned_amount, currency)} came back`),
+];
+
+/** Empty if nobody was. @param {Run} run */
+export const blocked = ({ in_debt, currency }) =>
+  in_debt?.count
+    ? `${money(in_debt.amount, currency)} for ${plural(in_debt.count, "seller")} was blocked by a debt`
+    : "";
+
 /** @param {Run} run */
 const cancel = ({ id }) =>
   ask(
@@ -97,7 +109,7 @@ export async function runPage({ id, query }) {
     h("a.crumb", { href: "#/payouts" }, "Payouts"),
     heading(
       [id, badge(run.status)],
-      `Pays ${currency} balances above ${money(run.minimum, currency)}. Started ${time(run.created_at)}${ended} UTC.`,
+      `Pays ${currency} balances above ${money(run.minimum, currency)}${run.group ? ` in the group ${run.group}` : ""}. Started ${time(run.created_at)}${ended} UTC.`,
       may("payouts") && run.status === "running" && button("Cancel the run", () => cancel(run), "danger"),
     ),
     h(
@@ -128,6 +140,7 @@ export async function runPage({ id, query }) {
       total("Pending", run.pending, "busy"),
       total("Declined", run.declined, "bad"),
       total("Held", run.held, "warn"),
+      Boolean(run.in_debt?.count) && total("Blocked by a debt", run.in_debt, "warn"),
     ),
     section(
       "Not paid",
@@ -161,7 +174,7 @@ export async function runPage({ id, query }) {
         made.payouts,
         [
           ["Amount", (each) => sum(each.amount, currency), "number"],
-          ["Status", (each) => badge(each.status)],
+          ["Status", (each) => payoutStatus({ ...each, currency })],
           ["Seller", (each) => sellerLink(each.seller, currency)],
           ["Gateway", (each) => quiet(each.gateway), "wide"],
         ],

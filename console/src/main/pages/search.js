@@ -1,5 +1,6 @@
+/** @import { Child } from "../dom.js" */
 /** @import { Checkout, Paged, Transfer } from "../types.js" */
-import { Problem, get, search, session, url } from "../api.js";
+import { get, lookUp, search, session, url } from "../api.js";
 import { h } from "../dom.js";
 import { money, sentence, time } from "../format.js";
 import {
@@ -17,7 +18,8 @@ import {
   sum,
   table,
 } from "../parts.js";
-import { readTotals } from "../refunded.js";
+import { readTotals, waitingOf } from "../refunded.js";
+import { readRefunds } from "./refunds.js";
 
 /** @typedef {Paged & {checkouts: Checkout[], complete: boolean}} Found */
 
@@ -48,11 +50,22 @@ const payoutTable = (payouts) =>
     ["Created (UTC)", (each) => quiet(time(each.created_at)), "number"],
   ]);
 
-/** Undefined if there is no such thing. @type {<T>(path: string) => Promise<T | undefined>} */
-const lookUp = (path) =>
-  get(path).catch((failure) =>
-    failure instanceof Problem && failure.status === 404 ? undefined : Promise.reject(failure),
-  );
+/** A checkout's own sum includes the refunds that the gateway has yet to pay. @type {(checkouts: Checkout[]) => Promise<(each: Checkout) => Child>} */
+async function readRefunded(checkouts) {
+  const lists = await Promise.all(checkouts.map(({ id, refunded }) => (refunded ? readRefunds(id) : undefined)));
+  return (each) => {
+    const { refunded = 0, currency, legs } = each;
+    const list = lists[checkouts.indexOf(each)];
+    if (!list || list.failure || list.more) {
+      return list && [money(refunded, currency), h("div.quiet", {}, "Some of it may wait for the gateway")];
+    }
+    const waiting = legs.reduce((all, leg) => all + waitingOf(leg, list.refunds), 0);
+    return [
+      money(Math.max(0, refunded - waiting), currency),
+      waiting > 0 && h("div.quiet", {}, `${money(waiting, currency)} waits for the gateway`),
+    ];
+  };
+}
 
 /** What the ledger has under this id. A look-up that fails is told, since it proves nothing. @type {(term: string) => Promise<Element[]>} */
 async function inLedger(term) {
@@ -102,11 +115,10 @@ export async function searchPage(term, query) {
   const shown = table(
     found.checkouts,
     [
-      ["Amount", await readTotals(found.checkouts), "number"],
-      ["Status", (each) => badge(each.status)],
+      ...(await readTotals(found.checkouts)),
       ["Checkout", (each) => [checkoutLink(each.id), each.decline_code && quiet(` ${each.decline_code}`)], "wide"],
       ["Shopper", (each) => name(each.shopper)],
-      ["Refunded", (each) => each.refunded !== undefined && money(each.refunded, each.currency), "number"],
+      ["Refunded", await readRefunded(found.checkouts), "number"],
       ["Created (UTC)", (each) => quiet(time(each.created_at)), "number"],
     ],
     others.length === 0 && nothingFound(seesLedger),

@@ -4,23 +4,10 @@ import { get, search, url } from "../api.js";
 import { form, h } from "../dom.js";
 import { money, time, words } from "../format.js";
 import { holdButton, holdNotices, readHolds } from "../holds.js";
-import {
-  badge,
-  button,
-  code,
-  empty,
-  figure,
-  heading,
-  here,
-  pager,
-  quiet,
-  sellerLink,
-  sum,
-  table,
-  tabs,
-} from "../parts.js";
+import { button, code, empty, figure, heading, here, pager, quiet, sellerLink, sum, table, tabs } from "../parts.js";
 import { debtNotices, readSettings, settingsButton, settingsSection } from "../risk.js";
 import { debts, pendingOfSeller } from "./pending.js";
+import { payoutStatus } from "./run.js";
 import { statement } from "./statement.js";
 
 const PAGE_ROWS = "25";
@@ -80,14 +67,7 @@ async function payouts({ id, query }) {
       page.payouts,
       [
         ["Amount", (each) => sum(each.amount, each.currency), "number"],
-        [
-          "Status",
-          (each) => [
-            badge(each.status),
-            each.returned_amount !== undefined &&
-              h("div.quiet", {}, `${money(each.returned_amount, each.currency)} came back`),
-          ],
-        ],
+        ["Status", payoutStatus],
         ["Payout", (each) => [code(each.id), each.reason && quiet(` ${words(each.reason)}`)], "wide"],
         ["Created (UTC)", (each) => quiet(time(each.created_at)), "number"],
       ],
@@ -121,8 +101,14 @@ export async function sellerPage(place) {
   if (!chosen) {
     return [
       crumb,
-      heading(id, "Seller", holdButton(id)),
+      heading(
+        id,
+        "Seller",
+        settingsButton(settings, asked && /^[A-Z]{3}$/.test(asked) ? asked : "USD"),
+        holdButton(id),
+      ),
       held,
+      settingsSection(settings),
       empty("This seller has no entries", [code(id), " has never been credited. Ids are case-sensitive."]),
     ];
   }
@@ -143,7 +129,8 @@ export async function sellerPage(place) {
       "Seller",
       settingsButton(settings, currency),
       holdButton(id),
-      may("payouts") && button(`Pay out ${currency}`, () => payOut(id, currency, chosen.payable), "primary"),
+      may("payouts") &&
+        button(`Pay out ${currency}`, () => payOut(id, currency, chosen.payable, settings?.keep[currency]), "primary"),
     ),
     held,
     h(

@@ -64,7 +64,7 @@ function call(
 ) {
   const unknown = progress?.outcome_unknown && progress.last_result !== "pending";
   /** @type {Record<string, Tone>} */
-  const tones = { succeeded: "good", declined: "bad" };
+  const tones = { succeeded: "good", declined: "bad", abandoned: "plain" };
   const tone = tones[failed_late ? "declined" : status] ?? (unknown ? "warn" : "busy");
   const state = status === "open" ? (unknown ? "outcome_unknown" : "under_way") : status;
   return moment(
@@ -78,11 +78,15 @@ function call(
       ),
       failed_late ? badge("failed_later") : status !== "succeeded" && badge(state, tone),
     ],
+    status === "abandoned" && "The order ended before the shopper had finished 3-D Secure.",
     progress && doing(progress),
     attempt > 1 && `Try ${attempt}. The ${attempt === 2 ? "earlier one" : "earlier ones"} moved no money.`,
     gateway_operation ? code(gateway_operation) : ["Reference ", code(reference)],
   );
 }
+
+/** @param {Timeline} checkout */
+export const isAbandoned = ({ operations }) => operations.some(({ status }) => status === "abandoned");
 
 /** @type {(checkout: Timeline, entries: Entry[]) => Element} */
 export function timeline(checkout, entries) {

@@ -27,8 +27,12 @@ public record LateFailures(Set<String> operations) {
                 answer -> then.accept(new LateFailures(Set.copyOf(answer.list(Decoder::text)))));
     }
 
+    public boolean has(Step step) {
+        return step.hasSucceeded() && operations.contains(step.operation());
+    }
+
     public void mark(Step step, JsonBuffer json) {
-        if (step.hasSucceeded() && operations.contains(step.operation())) {
+        if (has(step)) {
             json.writeBooleanProperty("failed_late", true);
         }
     }

@@ -51,7 +51,7 @@ final class Overview {
         this.stalls = stalls;
         reactor = node.reactors().getFirst();
         scatterGather = node.scatterGather();
-        rates = new Rates(reactor, meters);
+        rates = new Rates(node.self().name(), reactor, meters);
         scatterGather.offer(rates);
     }
 

@@ -5,6 +5,7 @@ import java.util.List;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.cluster.gather.Topic;
 import pay.tessaly.cluster.statemachine.Reactor;
+import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.NodeMeters;
 import pay.tessaly.engine.metrics.Readings;
 
@@ -24,13 +25,17 @@ final class Rates implements Topic<Readings> {
 
     private record Sample(long atMs, Readings readings) {}
 
+    /** Refusals are worded for this node's clients, and are read at any other. */
+    private final String node;
+
     private final Reactor reactor;
     private final NodeMeters meters;
 
     /** At most one for each {@link #MIN_WINDOW_MS}. */
     private final ArrayDeque<Sample> samples = new ArrayDeque<>();
 
-    Rates(Reactor reactor, NodeMeters meters) {
+    Rates(String node, Reactor reactor, NodeMeters meters) {
+        this.node = node;
         this.reactor = reactor;
         this.meters = meters;
     }
@@ -44,8 +49,9 @@ final class Rates implements Topic<Readings> {
     public List<Part<Readings>> parts(Decoder question) {
         return List.of(then -> meters.read(
                 reactor,
-                readings -> then.accept(
-                        rates(readings).keepKnownAt(reactor.view().placement().featureLevel()))));
+                readings -> then.accept(rates(readings)
+                        .reword(Metric.REFUSALS, "this node", "the node " + node)
+                        .keepKnownAt(reactor.view().placement().featureLevel()))));
     }
 
     private Readings rates(Readings readings) {

@@ -1,6 +1,7 @@
 package pay.tessaly.api.console;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.FundingJson;
@@ -99,6 +100,12 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         }
         CheckoutSteps steps = checkout.steps();
         Order order = checkout.order();
+        json.writePOJOProperty(
+                "failed_legs",
+                IntStream.range(0, order.legCount())
+                        .filter(leg -> failed.has(steps.capture(leg)))
+                        .boxed()
+                        .toList());
         json.writeArrayPropertyStart("operations");
         declinedAttempts(json);
         operation(json, failed, Kind.AUTHORIZATION, "", order.cardTotal(), steps.authorization());
@@ -149,13 +156,21 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         if (step.isOpen()) {
             json.writeStringProperty("status", "open").writeNumberProperty("open_for_ms", ageMs(step.sinceMs()));
         } else {
-            json.writeStringProperty("status", step.hasSucceeded() ? "succeeded" : "declined");
+            json.writeStringProperty("status", step.hasSucceeded() ? "succeeded" : failure(kind));
             Json.optional(json, "gateway_operation", step.operation());
             NoteViews.declineCode(step, json);
             failed.mark(step, json);
         }
         inspection.calls().stream().filter(call -> call.ref().equals(ref)).forEach(call -> progress(call, json));
         json.writeEndObject();
+    }
+
+    /** Giving up a challenge ends its authorization as a decline does. But only that is followed by a void. */
+    private String failure(Kind kind) {
+        return kind == Kind.AUTHORIZATION
+                        && !inspection.checkout().steps().voiding().isUnused()
+                ? "abandoned"
+                : "declined";
     }
 
     private static void progress(CallProgress call, JsonBuffer json) {

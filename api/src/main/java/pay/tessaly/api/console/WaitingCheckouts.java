@@ -36,7 +36,7 @@ final class WaitingCheckouts {
         limit = exchange.target().whole("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
         startedMs = exchange.reactor().loop().nowMs();
         long[] place = Cursor.ofPage(exchange, 2).positions();
-        if (place[0] < 0 || place[0] >= shards.size() || place[1] < 0) {
+        if (place[0] < 0 || place[0] >= shards.size()) {
             throw Problem.invalid("after", "is not a cursor of this list");
         }
         shard = (int) place[0];
@@ -50,7 +50,7 @@ final class WaitingCheckouts {
 
     private void step() {
         boolean isLate = exchange.reactor().loop().nowMs() - startedMs > PATIENCE_MS;
-        if (shard == shards.size() || found.size() == limit || isLate) {
+        if (shard == shards.size() || found.size() >= limit || isLate) {
             show();
             return;
         }

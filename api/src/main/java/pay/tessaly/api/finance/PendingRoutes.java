@@ -94,6 +94,10 @@ public final class PendingRoutes {
     private static void read(Exchange exchange) {
         String seller = exchange.id(5, "seller");
         String id = exchange.id(3, "id");
+        String preview = exchange.target().parameter("preview");
+        if (preview != null && !preview.equals("release")) {
+            throw Problem.invalid("preview", "must be release, or be left out");
+        }
 
         LongConsumer ask = placedAtMs -> Ledgers.ask(
                 exchange,
@@ -118,7 +122,7 @@ public final class PendingRoutes {
     /** The feed has every outcome that a client has been shown, so a release that is still on its way there is taken along first. */
     private static void showOnceTold(Exchange exchange, Decoder shown, Problem ifUntold) {
         Funds funds = Funds.read(shown);
-        Runnable respond = () -> exchange.json(200, json -> view(funds, json));
+        Runnable respond = () -> show(exchange, funds);
         if (shown.remaining() == 0) {
             respond.run();
             return;
@@ -140,6 +144,22 @@ public final class PendingRoutes {
                             }
                             respond.run();
                         }));
+    }
+
+    private static void show(Exchange exchange, Funds funds) {
+        boolean isPreview = "release".equals(exchange.target().parameter("preview"));
+        if (isPreview
+                && funds.isPending()
+                && exchange.placement().featureLevel().atLeast(FeatureLevel.V0_8)) {
+            Ledgers.ask(
+                    exchange,
+                    Ledgers.of(exchange, funds.seller()),
+                    new LedgerQuery.ReserveShare(funds.seller(), funds.currency(), funds.amount()),
+                    share -> exchange.json(
+                            200, json -> view(funds, json.writeNumberProperty("to_reserve", share.number()))));
+        } else {
+            exchange.json(200, json -> view(funds, json));
+        }
     }
 
     private static void list(Exchange exchange) {

@@ -54,6 +54,7 @@ public final class RunReports {
                                     RunRoutes.show(exchange, terms, json);
                                     RunRoutes.show("due", sum.of(Progress.Fate.PENDING), json);
                                     RunRoutes.show("held", sum.of(Progress.Fate.HELD), json);
+                                    RunRoutes.show("in_debt", sum.of(Progress.Fate.IN_DEBT), json);
                                     showCover(
                                             sum.of(Progress.Fate.PENDING).amount(),
                                             byCurrency.getOrDefault(terms.currency(), Totals.ofAllAccounts()),

@@ -24,7 +24,16 @@ import pay.tessaly.http.WebUrls;
 /** What one request says of a gateway. A field that it leaves out stays as it is. */
 final class GatewayEdit {
     private static final Set<String> FIELDS = Set.of(
-            "url", "key", "webhook_secret", "state", "key_ttl_s", "profile", "rate", "refund_rate", "payout_rate");
+            "url",
+            "key",
+            "webhook_secret",
+            "state",
+            "key_ttl_s",
+            "profile",
+            "rate",
+            "refund_rate",
+            "payout_rate",
+            "rename");
     private static final int MAX_CHARS = 2000;
     private static final long USUAL_KEY_TTL_S = 24 * 3600;
     private static final long MAX_KEY_TTL_S = StatedProfile.MAX_KEY_TTL_MS / 1000;
@@ -36,6 +45,7 @@ final class GatewayEdit {
     private final GatewayLinks links;
     private final @Nullable URI url;
     private final @Nullable String key;
+    private final boolean mayRename;
 
     GatewayEdit(Exchange exchange, GatewayLinks links) {
         this.links = links;
@@ -45,6 +55,7 @@ final class GatewayEdit {
         }
         body = exchange.body(FIELDS);
         json = exchange.request().body();
+        mayRename = !body.has("rename") || body.flag("rename");
         url = body.has("url") ? url(body, links.flags().allowsPlainText()) : null;
         key = body.has("key") ? body.text("key").strip() : null;
         if (key != null && !(key.length() <= MAX_CHARS && key.matches("[ -~]+"))) {
@@ -101,6 +112,10 @@ final class GatewayEdit {
 
     GatewayEntry appliedTo(GatewayRoster roster) {
         GatewayEntry known = subjectIn(roster);
+        if (known != null && !known.name().equals(name) && !mayRename) {
+            throw Problem.conflict(
+                    "gateway_exists", "the gateway " + known.name() + " has this address and key already");
+        }
         GatewayEntry before = known == null ? blank(roster) : known;
         GatewayProfile profile = body.has("profile") ? profile() : before.profile();
         long keyTtlMs = 1000 * body.whole("key_ttl_s", 1, MAX_KEY_TTL_S, before.keyTtlMs() / 1000);

@@ -44,8 +44,8 @@ calls:
     operationId: listWaitingCheckouts
     summary: The checkouts that wait for a shopper's 3-D Secure, or to be captured
     description: >-
-      They come shard by shard, and a page may be short or empty before the last. One that changes between pages may be
-      left out.
+      They come shard by shard, and a page may be short or empty before the last. One that changes or is polled between
+      pages may be left out, or come twice.
     query: [after]
     parameters:
       - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 50}}
@@ -111,6 +111,7 @@ schemas:
           times_out_at: {$ref: Time}
           abandoned_gateways: {type: array, items: {$ref: Id}, description: Those that it has failed over from.}
           refundable: {type: array, items: {$ref: Count}, description: What each leg has left to refund. It is there once every node runs 0.6.}
+          failed_legs: {type: array, items: {type: integer}, description: "The places, from 0, of the legs whose capture succeeded and failed later."}
           operations: {type: array, items: {$ref: Operation}}
   Waiting:
     type: object
@@ -146,7 +147,7 @@ schemas:
       amount: {$ref: Total}
       attempt: {type: integer}
       reference: {type: string}
-      status: {type: string, enum: [open, succeeded, declined]}
+      status: {type: string, enum: [open, succeeded, declined, abandoned], description: An authorization is abandoned if its order ended during 3-D Secure.}
       open_for_ms: {$ref: Count}
       gateway_operation: {type: string}
       decline_code: {$ref: DeclineCode}

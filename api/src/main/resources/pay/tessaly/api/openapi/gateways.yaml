@@ -39,6 +39,7 @@ schemas:
       url: {type: string, maxLength: 2000}
       key: {type: string, minLength: 1, maxLength: 2000}
       webhook_secret: {type: string, maxLength: 2000, description: whsec_ and then its bytes in base64.}
+      rename: {type: boolean, description: "If false, a new name with the address and key of a gateway of `--gateway` gets 409 `gateway_exists`, and doesn't become its name."}
       state: {$ref: GatewayState}
       key_ttl_s: {type: integer, minimum: 40, description: The longest that it is trusted to remember a key. Its profile may state less. The default is 86400.}
       profile: {$ref: GatewayProfile}

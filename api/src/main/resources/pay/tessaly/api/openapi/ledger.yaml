@@ -54,6 +54,8 @@ calls:
     operationId: getFunds
     summary: What is pending of a deferred leg, or what was released
     description: The leg has funds once its sale is posted.
+    parameters:
+      - {name: preview, in: query, description: Adds `to_reserve` to funds that are pending., schema: {type: string, enum: [release]}}
     answers: {200: Funds}
   GET /v1/sellers/{seller}/pending-funds:
     operationId: listPendingFunds
@@ -146,6 +148,7 @@ schemas:
       status: {type: string, enum: [pending, released]}
       currency: {$ref: Currency}
       amount: {$ref: Part}
+      to_reserve: {type: integer, format: int64, description: "What the seller's reserve would take of a release now. It is there only with `preview=release`."}
       payable_at: {$ref: Time}
       created_at: {$ref: Time}
       released_at: {$ref: Time}

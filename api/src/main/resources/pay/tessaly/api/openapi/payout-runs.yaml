@@ -181,6 +181,7 @@ schemas:
       group: {$ref: PayoutGroup}
       due: {$ref: Tally}
       held: {$ref: Tally}
+      in_debt: {$ref: Tally}
       available: {type: integer, format: int64, description: "What the gateways hold by the ledger, less payouts and refunds that are under way."}
       pay_in: {type: integer, format: int64, description: "What they lack for the run, as after coupons and gift cards. It is 0 if they have enough."}
   UnpaidSeller:

@@ -18,6 +18,7 @@ import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.RefundPreview;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.saga.OperationName;
+import pay.tessaly.money.saga.ParkedSagas;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
 
@@ -105,13 +106,45 @@ public final class Inspector {
 
     private Reply parked(long before, int limit) {
         List<Inspection> found = new ArrayList<>();
-        long next = orchestrator.parkedHolds().visitBefore(before, id -> {
-            if (orchestrator.ownership().owns(id) && current(id).isIdle()) {
-                found.add(inspect(current(id)));
-            }
-            return found.size() < limit;
-        });
-        return Reply.of(out -> out.list(found, Inspection::write).number(next));
+        boolean listsAwake = orchestrator.level().atLeast(FeatureLevel.V0_8);
+        long next = listsAwake && before <= ParkedSagas.NO_POSITION ? addAwake(before, limit, found) : before;
+        long end = next < 0
+                ? next
+                : orchestrator.parkedHolds().visitBefore(next, id -> {
+                    if (orchestrator.ownership().owns(id)
+                            && !(listsAwake && orchestrator.isInMemory(id))
+                            && current(id).isIdle()) {
+                        found.add(inspect(current(id)));
+                    }
+                    return found.size() < limit;
+                });
+        return Reply.of(out -> out.list(found, Inspection::write).number(end));
+    }
+
+    /**
+     * A checkout leaves the index of the parked while its challenge is read, which lasts as long as an outage. Those come first, by
+     * their {@link #rankOf ranks}.
+     *
+     * @return the rank to go on below, or the start of the parked if the page has room for one
+     */
+    private long addAwake(long below, int limit, List<Inspection> found) {
+        List<Checkout> awake = orchestrator
+                .awakeHolds()
+                .filter(each -> rankOf(each) < below)
+                .sorted(Comparator.comparingLong(Inspector::rankOf).reversed())
+                .toList();
+        if (awake.size() < limit) {
+            awake.forEach(each -> found.add(inspect(each)));
+            return ParkedSagas.NO_POSITION;
+        }
+        long last = rankOf(awake.get(limit - 1));
+        awake.stream().takeWhile(each -> rankOf(each) >= last).forEach(each -> found.add(inspect(each)));
+        return last;
+    }
+
+    /** It is negative, and so is never taken for a position. */
+    private static long rankOf(Checkout checkout) {
+        return ~Integer.toUnsignedLong(checkout.key().hashCode());
     }
 
     private Checkout current(String id) {

@@ -59,6 +59,17 @@ public final class Readings implements Encodable {
         return some;
     }
 
+    /** Replaces a text in one metric's labels. */
+    public Readings reword(Metric metric, String text, String replacement) {
+        Map<List<String>, long[]> before = series(metric);
+        values.remove(metric);
+        before.forEach((labels, cells) -> add(
+                metric,
+                labels.stream().map(each -> each.replace(text, replacement)).toList(),
+                cells));
+        return this;
+    }
+
     /** Drops the metrics that a node of this level can't read, since they are sent by their number. */
     public Readings keepKnownAt(FeatureLevel level) {
         if (!level.atLeast(FeatureLevel.V0_7)) {

@@ -83,7 +83,9 @@ public final class Dues {
             left -= next.costOfReading();
             long amount = to(next, terms);
             if (amount > 0) {
-                step.count(barTo(next.seller(), terms) == null ? Fate.PENDING : Fate.HELD, amount);
+                Fate bar = barTo(next.seller(), terms);
+                step.count(
+                        bar == null ? Fate.PENDING : level.get().atLeast(FeatureLevel.V0_8) ? bar : Fate.HELD, amount);
             }
         }
         return step;

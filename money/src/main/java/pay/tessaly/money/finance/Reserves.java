@@ -282,6 +282,15 @@ public final class Reserves implements Encodable {
         released.clear();
     }
 
+    /** What {@link #holdReleased} would take of these pending funds now. */
+    public long shareOfRelease(String seller, String currency, long proceeds) {
+        return plans.containsKey(seller)
+                ? atMost(
+                        SellerTerms.share(proceeds, bpsOf(seller)),
+                        balance(seller, currency, Account.PAYABLE).add(BigInteger.valueOf(proceeds)))
+                : 0;
+    }
+
     private int bpsOf(String seller) {
         return requireNonNull(plans.get(seller)).bps;
     }

@@ -62,6 +62,9 @@ public sealed interface LedgerQuery extends Encodable {
     /** Gives the {@link Funds} of a deferred leg. The time is that of its checkout, or 0 below V0_7. */
     record FundsOf(String checkout, String seller, long placedAtMs) implements LedgerQuery {}
 
+    /** Gives what the seller's reserve would take of a release. Since V0_8. */
+    record ReserveShare(String seller, String currency, long proceeds) implements LedgerQuery {}
+
     /** Gives a page of the {@link Funds} that are pending. */
     record PendingLegs(String seller, Positions from, int limit) implements LedgerQuery {}
 
@@ -129,6 +132,9 @@ public sealed interface LedgerQuery extends Encodable {
             case ClosedBefore() -> Reply.of(out -> out.number(journal.closedBeforeMs()));
             case FundsOf(String checkout, String seller, long placedAtMs) ->
                 ledger.pending().show(new LegId(checkout, seller), placedAtMs);
+            case ReserveShare(String seller, String currency, long proceeds) ->
+                Reply.of(out ->
+                        out.number(ledger.finance().risk().reserves().shareOfRelease(seller, currency, proceeds)));
             case PendingLegs(String seller, Positions from, int limit) ->
                 ledger.pending().pageOf(seller, from, limit);
             case PayoutsOfRun query -> Reply.of(RunPayouts.search(ledger, query));
@@ -176,6 +182,8 @@ public sealed interface LedgerQuery extends Encodable {
             case ClosedBefore() -> out.number(10);
             case DestinationOf(String seller) -> out.number(70).text(seller);
             case Mark() -> out.number(11);
+            case ReserveShare(String seller, String currency, long proceeds) ->
+                out.number(36).text(seller).text(currency).number(proceeds);
             case OfRuns(List<RunFigures.Asked> runs) ->
                 out.number(12).list(runs, (each, to) -> to.text(each.run()).text(each.currency()));
             case FundsOf(String checkout, String seller, long placedAtMs)
@@ -198,6 +206,7 @@ public sealed interface LedgerQuery extends Encodable {
         int tag = in.count();
         return switch (tag) {
             case 35 -> new Unreached(in.count(), in.count(), in.count(), Terms.read(in));
+            case 36 -> new ReserveShare(in.text(), in.text(), in.number());
             case 70 -> new DestinationOf(in.text());
             case 0 -> new SellerBalances(in.text());
             case 1 ->
