@@ -240,7 +240,7 @@ public final class HttpClient implements AutoCloseable {
                     Math.min(call.deadlineNs, decidedNs + TimeUnit.MILLISECONDS.toNanos(purpose.unwrittenMsMax));
             waiting.add(new Waiting(request, call, writeByNs));
             // Growing goes through the pool, and the sweep sees to whatever this leaves.
-            if (!version.expectsHttp2() || waiting.size() % streamsOfOne == 1) {
+            if (!version.expectsHttp2() || (waiting.size() - 1) % streamsOfOne == 0) {
                 grow(nowNs);
             }
             scheduleSweep();
@@ -301,7 +301,11 @@ public final class HttpClient implements AutoCloseable {
         for (Pooled pooled : pool) {
             all = all.plus(pooled.connection.streams());
         }
-        growBy(Math.ceilDiv(forecast.shortfall(all), streamsOfOne), nowNs);
+        int lacking = forecast.shortfall(all);
+        // A connection for HTTP/1.1 adds no stream, so each sweep would dial another.
+        if (version.expectsHttp2()) {
+            growBy(Math.ceilDiv(lacking, streamsOfOne), nowNs);
+        }
     }
 
     /** Those that are being opened count towards the number. */
