@@ -36,9 +36,9 @@ final class Http2Peer implements AutoCloseable {
         return new Http2Peer(fixture.socket(new String(FrameWriter.CLIENT_PREFACE, ISO_8859_1)), settings);
     }
 
-    static Http2Peer serverOn(Socket accepted) throws IOException {
+    static Http2Peer serverOn(Socket accepted, byte... settings) throws IOException {
         accepted.getInputStream().skipNBytes(FrameWriter.CLIENT_PREFACE.length);
-        return new Http2Peer(accepted, new byte[0]);
+        return new Http2Peer(accepted, settings);
     }
 
     void send(byte type, int flags, int stream, byte[] payload) throws IOException {

@@ -1,8 +1,16 @@
 package pay.tessaly.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.handler.codec.http2.Http2CodecUtil;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,6 +48,37 @@ class StreamForecastTest {
 
         shortfalls(IntStream.generate(() -> 100).limit(200).toArray());
         assertThat(forecast.suffices(200)).isTrue();
+    }
+
+    @Test
+    @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void waitingCallsGetConnectionsByTheServersOwnLimit() throws Exception {
+        byte[] tenStreams = {0, (byte) Http2CodecUtil.SETTINGS_MAX_CONCURRENT_STREAMS, 0, 0, 0, 10};
+        List<Socket> unanswered = new ArrayList<>();
+        try (var fixture = new Fixture();
+                var listener = new ServerSocket(0, 100, InetAddress.getLoopbackAddress())) {
+            var client =
+                    new HttpClient(fixture.clientLoop, URI.create("http://127.0.0.1:" + listener.getLocalPort()), null);
+            Request request = Request.get("/", Headers.NONE);
+            fixture.send(client, request, 60_000);
+            try (var first = Http2Peer.serverOn(listener.accept(), tenStreams)) {
+                first.nextHeaders();
+                fixture.clientLoop.execute(
+                        () -> IntStream.range(0, 99).forEach(_ -> client.send(request, 60_000, _ -> {})));
+                listener.setSoTimeout(3000);
+                assertThatThrownBy(() -> {
+                            while (true) {
+                                unanswered.add(listener.accept());
+                            }
+                        })
+                        .isInstanceOf(SocketTimeoutException.class);
+                assertThat(unanswered).hasSize(9);
+            }
+        } finally {
+            for (Socket each : unanswered) {
+                each.close();
+            }
+        }
     }
 
     @Test
