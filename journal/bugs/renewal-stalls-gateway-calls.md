@@ -19,4 +19,4 @@ The test then passed five times running, with 22 to 40 ms at p99 from the save t
 
 **Cost.** A connection lasts 25 s on average, where it lasted 30. A busy node has about a twelfth more of them, and after a burst the spare ones stay for up to 10 s longer.
 
-**Tests.** `MovedServerTest.oneSuccessorRetiresOneConnection`, and `StreamForecastTest` for the spare streams and the shrinking.
+**Tests.** `MovedServerTest.oneSuccessorRetiresOneConnection`, and `StreamForecastTest` for the spare streams, the server's limit and the shrinking.
