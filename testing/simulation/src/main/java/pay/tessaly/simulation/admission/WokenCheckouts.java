@@ -8,6 +8,7 @@ import java.util.stream.IntStream;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Response;
 import pay.tessaly.simulation.world.CardGateway;
+import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Scenario;
 import pay.tessaly.simulation.world.Timeline;
@@ -33,8 +34,11 @@ public final class WokenCheckouts implements Scenario {
     private static final int LEGS = 20;
     private static final int ORDERS = 110;
 
-    /** A third of the heap, at over 32 KB each. */
+    /** Just under a third of the heap, at 32 KB each. */
     private static final int MOST_AWAKE = 74;
+
+    /** An eighth of the heap. */
+    private static final int MOST_EXPIRING = 28;
 
     private static final int SHIPPED = 5;
     private static final String MANUAL = "\"capture\": \"manual\",";
@@ -78,15 +82,16 @@ public final class WokenCheckouts implements Scenario {
         wake(part);
         time.passMs(35_000);
 
-        long awake = readAll().stream()
-                .filter(each -> !each.text("status").equals(parkedStatus))
-                .count();
-        time.count("checkouts that left the disk", awake);
-        Violation.unless(awake > 0 && awake <= MOST_AWAKE, "%s: %s of %s checkouts left the disk", part, awake, ORDERS);
         shop.expectAll(SHIPPED, i -> "/v1/checkouts/shipped" + i, "completed");
         expect(once("PUT", "/v1/checkouts/new?wait=9", smallOrder("")), "completed");
         expect(once("PUT", "/v1/checkouts/held" + HELD, smallOrder(MANUAL)), "authorized");
         expect(once("POST", "/v1/checkouts/held/capture?wait=9", ""), "completed");
+        long awake = readAll().stream()
+                .filter(each -> !each.text("status").equals(parkedStatus))
+                .count();
+        time.count("checkouts that left the disk", awake);
+        int most = part == Part.EXPIRY ? MOST_EXPIRING : MOST_AWAKE;
+        Violation.unless(awake > 0 && awake <= most, "%s: %s of %s checkouts left the disk", part, awake, ORDERS);
 
         sick.intercept(_ -> null);
         time.passMs(120_000);
@@ -151,10 +156,12 @@ public final class WokenCheckouts implements Scenario {
         }
     }
 
+    /** One checkout's calls go to one node, so that they mostly reach its leader together. */
     private void postToAll(long gapMs, String... verbs) {
         for (int i = 0; i < ORDERS; i++) {
+            Machine node = time.any(world.machines());
             for (String verb : verbs) {
-                world.client().call("POST", path(i) + verb, "", _ -> {});
+                world.client().call(node, "POST", path(i) + verb, "", _ -> {});
             }
             time.passMs(gapMs);
         }
