@@ -64,7 +64,7 @@ public record Allowance(Exchange exchange, Shard shard, String subject) {
                         find,
                         0,
                         answer -> exchange.run(() -> {
-                            if (Exchange.body(answer).choice(Verdict.ALL) == Verdict.OK) {
+                            if (Verdicts.of(answer) == Verdict.OK) {
                                 then.run();
                             } else {
                                 check(currency, amount, 0, then);

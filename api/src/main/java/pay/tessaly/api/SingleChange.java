@@ -5,7 +5,6 @@ import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.money.part.Permit;
 import pay.tessaly.money.saga.Verdict;
 
@@ -33,16 +32,6 @@ public final class SingleChange {
             return;
         }
         var permit = new Permit(subject, Long.toHexString(RequestId.of(exchange, "permit")));
-        exchange.commit(shard.id(), permit.on(command), ok -> verdictOf(ok) != Verdict.OK, answer -> {
-            if (verdictOf(answer) == Verdict.PERMIT_SPENT) {
-                ifMadeBefore.run();
-            } else {
-                then.accept(Exchange.open(answer));
-            }
-        });
-    }
-
-    private static Verdict verdictOf(Answer answer) {
-        return Exchange.body(answer).choice(Verdict.ALL);
+        Verdicts.writeUnless(Verdict.PERMIT_SPENT, exchange, shard, permit.on(command), then, ifMadeBefore);
     }
 }

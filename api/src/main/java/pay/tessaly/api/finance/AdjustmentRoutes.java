@@ -14,6 +14,7 @@ import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Route.Trait;
 import pay.tessaly.api.Scope;
+import pay.tessaly.api.Verdicts;
 import pay.tessaly.api.Views;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
@@ -111,7 +112,7 @@ public final class AdjustmentRoutes {
                         new Query.OfFinance(Subject.ADJUSTMENT.of(entry.seller(), entry.transfer())),
                         0,
                         answer -> exchange.run(() -> {
-                            if (TaxWithdrawal.verdict(answer) == Verdict.OK) {
+                            if (Verdicts.of(answer) == Verdict.OK) {
                                 post(exchange, entry);
                             } else {
                                 otherwise.run();
@@ -129,7 +130,7 @@ public final class AdjustmentRoutes {
                         entry.split().amount(),
                         reading -> new FinanceCommand.ClaimTax(adjust, reading))
                 .ask(answer -> {
-                    Verdict verdict = TaxWithdrawal.verdict(answer);
+                    Verdict verdict = Verdicts.of(answer);
                     if (verdict == Verdict.OK) {
                         postClaimed(exchange, adjust);
                         return;

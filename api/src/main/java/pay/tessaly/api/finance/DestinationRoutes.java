@@ -8,6 +8,7 @@ import pay.tessaly.api.Requesters;
 import pay.tessaly.api.Route;
 import pay.tessaly.api.Route.Access;
 import pay.tessaly.api.Scope;
+import pay.tessaly.api.Verdicts;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
@@ -48,8 +49,7 @@ public final class DestinationRoutes {
     }
 
     private static void change(Exchange exchange, Shard shard, LedgerCommand.SetDestination set, Answer found) {
-        Destination known =
-                TaxWithdrawal.verdict(found) == Verdict.NOT_FOUND ? null : Destination.read(Exchange.open(found));
+        Destination known = Verdicts.of(found) == Verdict.NOT_FOUND ? null : Destination.read(Exchange.open(found));
         new VersionedChange(exchange, shard, set.ifVersion(), Verdict.DESTINATION_CHANGED)
                 .make(
                         known == null ? 0 : known.version(),

@@ -7,6 +7,7 @@ import java.util.function.LongConsumer;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Requesters;
+import pay.tessaly.api.Verdicts;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.query.Query;
@@ -36,9 +37,9 @@ record TaxWithdrawal(
                         Requesters.signWithRequest(
                                 exchange,
                                 new LedgerCommand.OfFinance(command.apply(new HeldTax.Reading(collected, delivered)))),
-                        ok -> verdict(ok) != Verdict.OK,
+                        ok -> Verdicts.of(ok) != Verdict.OK,
                         answer -> {
-                            if (verdict(answer) == Verdict.READ_AGAIN
+                            if (Verdicts.of(answer) == Verdict.READ_AGAIN
                                     && exchange.reactor().loop().nowMs() < endMs) {
                                 exchange.reactor()
                                         .loop()
@@ -47,10 +48,6 @@ record TaxWithdrawal(
                                 then.accept(answer);
                             }
                         })));
-    }
-
-    static Verdict verdict(Answer answer) {
-        return Exchange.body(answer).choice(Verdict.ALL);
     }
 
     private void readDelivered(LongConsumer then) {

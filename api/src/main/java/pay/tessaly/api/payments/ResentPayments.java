@@ -9,12 +9,12 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
+import pay.tessaly.api.Verdicts;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Fanout;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
-import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.EveryGateway;
 import pay.tessaly.engine.gateway.GatewayOperation;
@@ -286,24 +286,14 @@ public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rule
                         shard.id(),
                         find,
                         0,
-                        answer ->
-                                exchange.run(() -> (verdict(answer) == Verdict.NOT_FOUND ? ifUnknown : ifKnown).run()));
+                        answer -> exchange.run(
+                                () -> (Verdicts.of(answer) == Verdict.NOT_FOUND ? ifUnknown : ifKnown).run()));
     }
 
     private static void writeUnlessItFails(
             Exchange exchange, Shard shard, Command command, Consumer<Decoder> then, Runnable ifItFails) {
         exchange.requireLevel(command.since());
-        exchange.commit(shard.id(), command, ok -> verdict(ok) != Verdict.OK, answer -> {
-            if (verdict(answer) == Verdict.WOULD_FAIL) {
-                ifItFails.run();
-            } else {
-                then.accept(Exchange.open(answer));
-            }
-        });
-    }
-
-    private static Verdict verdict(Answer answer) {
-        return Exchange.body(answer).choice(Verdict.ALL);
+        Verdicts.writeUnless(Verdict.WOULD_FAIL, exchange, shard, command, then, ifItFails);
     }
 
     private void search(

@@ -164,15 +164,17 @@ public record RemoteReplica(Router router, int shard, String address) {
 
     /** It costs the replica an image, as only a snapshot has both numbers in every release. */
     void extent(Consumer<@Nullable Extent> then) {
+        header(found -> then.accept(found == null ? null : new Extent(found.applied.index(), found.historyEnd)));
+    }
+
+    private record Header(long historyEnd, int imageBytes, LogPosition applied, QuorumMark mark) {}
+
+    /** That of its latest snapshot. */
+    private void header(Consumer<@Nullable Header> then) {
         fetch(out -> out.number(Export.SNAPSHOT), answer -> {
-            if (answer == null) {
-                then.accept(null);
-                return;
-            }
-            Decoder in = new Decoder(answer);
-            long historyEnd = in.number();
-            in.count();
-            then.accept(new Extent(LogPosition.read(in).index(), historyEnd));
+            Decoder in = answer == null ? null : new Decoder(answer);
+            then.accept(
+                    in == null ? null : new Header(in.number(), in.count(), LogPosition.read(in), QuorumMark.read(in)));
         });
     }
 
@@ -214,15 +216,13 @@ public record RemoteReplica(Router router, int shard, String address) {
     }
 
     public void snapshot(Consumer<@Nullable Snapshot> then) {
-        fetch(out -> out.number(Export.SNAPSHOT), answer -> {
-            if (answer == null) {
+        header(found -> {
+            if (found == null) {
                 then.accept(null);
                 return;
             }
-            Decoder in = new Decoder(answer);
-            long historyEnd = in.number();
-            byte[] image = new byte[in.count()];
-            fill(new Snapshot(LogPosition.read(in), QuorumMark.read(in), historyEnd, Pieces.of(image)), image, 0, then);
+            byte[] image = new byte[found.imageBytes];
+            fill(new Snapshot(found.applied, found.mark, found.historyEnd, Pieces.of(image)), image, 0, then);
         });
     }
 

@@ -107,14 +107,7 @@ class ForgottenKeyTest {
     @ValueSource(booleans = {true, false})
     void aHiddenCaptureThatTheListOrTheFeedShowsLaterIsNotMadeAgain(boolean isListed) {
         backUpAHoldWithoutListedCaptures("a", "b");
-        shop.world.gateway().setWeather(WITH_BANK);
-        shop.post("c/legs/a/capture");
-        shop.restore(request -> request.target().matches("/v1/operations\\?.*:c:c:a.*") ? NOTHING : null);
-        shop.steps.promote();
-        shop.steps.await("can_resume");
-        assertThat(shop.post("c/legs/a/capture").status()).isEqualTo(409);
-        shop.world.time().passMs(70_000);
-        shop.steps.resumeSales("{}");
+        loseAHiddenCapture();
         shop.steps.nameKnownGateways();
         if (isListed) {
             shop.world.gateway().intercept(_ -> null);
@@ -136,14 +129,7 @@ class ForgottenKeyTest {
     @Test
     void aListedCaptureIsNotMadeAgainThoughAnotherLegsIsOpen() {
         backUpAHoldWithoutListedCaptures("a", "b", "d");
-        shop.world.gateway().setWeather(WITH_BANK);
-        shop.post("c/legs/a/capture");
-        shop.restore(request -> request.target().matches("/v1/operations\\?.*:c:c:a.*") ? NOTHING : null);
-        shop.steps.promote();
-        shop.steps.await("can_resume");
-        assertThat(shop.post("c/legs/a/capture").status()).isEqualTo(409);
-        shop.world.time().passMs(70_000);
-        shop.steps.resumeSales("{}");
+        loseAHiddenCapture();
         shop.post("c/confirm");
         shop.postOnce("c/legs/b/capture");
         shop.world.gateway().intercept(_ -> null);
@@ -168,6 +154,17 @@ class ForgottenKeyTest {
         listCapture("c:a");
 
         assertThat(shop.post("c/legs/b/capture").text("status")).isEqualTo("completed");
+    }
+
+    private void loseAHiddenCapture() {
+        shop.world.gateway().setWeather(WITH_BANK);
+        shop.post("c/legs/a/capture");
+        shop.restore(request -> request.target().matches("/v1/operations\\?.*:c:c:a.*") ? NOTHING : null);
+        shop.steps.promote();
+        shop.steps.await("can_resume");
+        assertThat(shop.post("c/legs/a/capture").status()).isEqualTo(409);
+        shop.world.time().passMs(70_000);
+        shop.steps.resumeSales("{}");
     }
 
     private void listCapture(String leg) {
