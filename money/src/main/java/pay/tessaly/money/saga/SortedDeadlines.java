@@ -2,6 +2,7 @@ package pay.tessaly.money.saga;
 
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
+import java.util.Arrays;
 import java.util.stream.LongStream;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -24,20 +25,34 @@ final class SortedDeadlines implements Encodable {
     }
 
     void add(long dueMs, long position) {
-        boolean isFirst = isEmpty()
-                || dueMs < timesMs.getLong(0)
-                || (dueMs == timesMs.getLong(0) && position < positions.getLong(0));
+        boolean isFirst = isEmpty() || isBefore(dueMs, position, timesMs.getLong(0), positions.getLong(0));
         int at = isFirst ? 0 : size();
         timesMs.add(at, dueMs);
         positions.add(at, position);
         sorted += isFirst ? 1 : 0;
     }
 
+    /** A quiet shard adds a few between two removals, so only those are sorted, and then merged in from the end. */
     private void sort() {
-        if (sorted < size()) {
-            LongArrays.quickSort(timesMs.elements(), positions.elements(), 0, size());
-            sorted = size();
+        if (sorted == size()) {
+            return;
         }
+        long[] times = timesMs.elements();
+        long[] places = positions.elements();
+        long[] newTimes = Arrays.copyOfRange(times, sorted, size());
+        long[] newPlaces = Arrays.copyOfRange(places, sorted, size());
+        LongArrays.quickSort(newTimes, newPlaces);
+        for (int old = sorted - 1, added = newTimes.length - 1; added >= 0; ) {
+            int to = old + added + 1;
+            boolean takesOld = old >= 0 && isBefore(newTimes[added], newPlaces[added], times[old], places[old]);
+            times[to] = takesOld ? times[old] : newTimes[added];
+            places[to] = takesOld ? places[old--] : newPlaces[added--];
+        }
+        sorted = size();
+    }
+
+    private static boolean isBefore(long dueMs, long position, long otherDueMs, long otherPosition) {
+        return dueMs != otherDueMs ? dueMs < otherDueMs : position < otherPosition;
     }
 
     Deadline first() {
