@@ -9,11 +9,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.base.HashRange;
 import pay.tessaly.cluster.route.Message;
-import pay.tessaly.simulation.fault.Probe;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.NodeLogs;
 import pay.tessaly.simulation.world.Shape;
@@ -27,16 +29,28 @@ class BusySealingTest {
 
     private final Timeline time = new Timeline(1, null);
     private final World world =
-            new World(time, Shape.small(time).withNodes(3, 0).withShards(1, 1).withLogSegmentBytes(4000));
+            new World(time, Shape.small(time).withNodes(3, 0).withShards(1, 2).withLogSegmentBytes(4000));
     private int sales;
+    private String order = orderAt(0);
 
     @BeforeEach
     void sellUntilSealingCanWaitNoLonger() {
         ((Logger) LoggerFactory.getLogger("pay.tessaly.cluster.store.Sealer")).setLevel(Level.DEBUG);
         world.found();
-        sell(38, 5);
+        sell(44, 5);
         keepBusy();
-        sell(10, 100);
+        // This ledger shard's history then grows for a while with nothing old enough to seal.
+        order = orderAt(1);
+        sell(25, 100);
+    }
+
+    private static String orderAt(int ledgerShard) {
+        String seller = Stream.iterate("s", id -> id + 's')
+                .filter(id -> HashRange.of(id, 2) == ledgerShard)
+                .findFirst()
+                .orElseThrow();
+        return """
+                {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "%s", "amount": 100}]}""".formatted(seller);
     }
 
     /** Every loop that has a replica then spends over a quarter of its time on Raft's messages. */
@@ -49,14 +63,15 @@ class BusySealingTest {
     private void sell(int seconds, int gapMs) {
         for (int atMs = 0; atMs < 1000 * seconds; atMs += gapMs) {
             String path = "/v1/checkouts/sale" + sales++;
-            time.afterMs(atMs, () -> world.client().insist("PUT", path, Probe.CHECKOUT, _ -> {}));
+            time.afterMs(atMs, () -> world.client().insist("PUT", path, order, _ -> {}));
         }
         NodeLogs.during(time, () -> time.passMs(1000L * seconds));
     }
 
     private static int sealedBy(Machine machine) {
-        return machine.disk().list("shards/2/segments").size()
-                + machine.disk().list(SEGMENTS).size();
+        return IntStream.rangeClosed(1, 3)
+                .map(shard -> machine.disk().list("shards/" + shard + "/segments").size())
+                .sum();
     }
 
     private int sealed() {
