@@ -58,7 +58,7 @@ Those few records misled: on whole segments of a later run, every form was near 
 | 64 KiB, 2 | 0.501 | 0.512 | 5.1 | 134 |
 
 No level makes sealing cheap, so a replica whose loop is busy now puts it off, until the node has 4 GiB unsealed. **That moves the cost out of a burst, and out of any
-benchmark of a minute or two. A sale of hours pays it in full.** Sealing on one replica and copying the file would save two thirds of it, and wasn't built.
+benchmark of a minute or two. A sale of hours pays it in full.** Sealing on one replica and copying the file would save two thirds of it, and [came later](sealing-once.md).
 
 ## Copies
 
