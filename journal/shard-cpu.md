@@ -1,6 +1,6 @@
 # What a real order costs the shards
 
-**The aim was 50 µs less on the shards' side. A short sale gained about 14, and a long one [another 8 to 20](sealing-once.md).** That is far from what six cores need for 25,000 realistic orders a second.
+**The aim was 50 µs less on the shards' side. By the sum of its parts a short sale gained about 14, and a long one [another 8 to 20](sealing-once.md).** That is far from what six cores need for 25,000 realistic orders a second.
 
 ## How it was measured
 
@@ -31,7 +31,7 @@ These are of d8d28b9a. All have TLS and a stored key. The last column has three 
 - **Pending funds add about 28 µs**, since they double a checkout's entries and add an event for each leg.
 - **Long ids and metadata add bytes, and at most 2 µs** on this side. We didn't part the two.
 - **Followers are 50 µs**, and 34 without pending funds.
-- **Small batches.** The log and Raft rise by about 7 µs for each further 1,000 commits a second at this rate, which is 50 µs a commit. A sync takes about 110. At 25,000 a second a checkout's share of both is a third as much.
+- **Small batches.** The log and Raft rise by about 7 µs for each further 1,000 commits a second at this rate, which is 50 µs a commit. The log takes 130 to 190 µs for each sync. At 25,000 a second a checkout's share of both is a third as much.
 
 **The fixes since 0.7.0 added about 4 µs.** In the replay the sagas' apply took 15.4, 14.0 and 13.8 µs for 0.7.0, and 16.7, 15.4 and 15.2 for d8d28b9a. The ledger's was within 1%.
 The profile puts that on open checkouts lying in blocks, where a look-up is five cache misses and was two. Comparing replicas takes 0.6 µs, and counting memory and slicing turns about 1.
@@ -50,7 +50,7 @@ The replay's µs for one replica, in three rounds. Compare only within a row. Hi
 | **All of them** | Both | **20.2; 20.7; 26.0** | **17.3; 17.7; 22.5** |
 | The first four, on short ids with no pending funds | Both | 16.1; 14.4; 12.8 | 15.2; 13.5; 11.9 |
 
-So `apply` takes 14% less, which is 12 µs of three replicas' 86. It allocates 19.0 KB, where it took 21.0. The prefetch [had failed before](shard-reactors.md#what-failed), when it had fewer misses to overlap.
+So `apply` takes 14% less, which is 12 µs of three replicas' 86. It allocates 19.0 KB, where it took 21.0. That last build also has the same hour's other fixes. The prefetch [had failed before](shard-reactors.md#what-failed), when it had fewer misses to overlap.
 
 Two changes are on the leader alone, so they have only the stages' figures. These are µs a checkout in separate runs.
 
@@ -68,7 +68,7 @@ In one pair of whole runs, `apply` took 85.6 µs before and 83.1 after, while st
 | --- | --- |
 | Long numbers a word at a time (32dbba2f) | 1.3% to 2% of `apply`. It needs instructions that some processors lack, and writes past the encoder's end |
 | Sorting the whole page of deadlines whenever one is taken | A quiet shard paid 12 µs for a leg, where it had paid 0.17. New ones are now merged in, at 0.25 |
-| Prefetching allocations further ahead, or for writing | Within 3%, side by side |
+| Prefetching allocations further ahead, or for writing | At best 3%, in processes side by side, which is their noise |
 | The JVM's usual inlining | Within 1% of `apply` |
 
 - **We spent a while on a gap that wasn't there.** A replica's apply took 28 µs in a node and 12 in the replay. We suspected code that was stuck in the first compiler, but 99% of the samples were in optimized code. We suspected the rehearsal's profiles, but a rehearsed replay was only 3% slower.
@@ -77,7 +77,7 @@ In one pair of whole runs, `apply` took 85.6 µs before and 83.1 after, while st
 
 ## What stands in the way
 
-- **The profile is flat.** In the replay, nothing but the history's write and a look-up's misses has over 2% of `apply`. Each change above is worth 2 to 3 µs.
+- **The profile is flat.** In the replay, nothing but the history's system calls and a look-up's misses has over 2% of `apply`. Each change above is worth 2 to 3 µs.
 - **Followers still take 45 µs.** They must write the leader's history byte for byte, and that needs every rule and balance. Only shipping results would end that. It wasn't built: [it needs another failover](behind-the-commit.md#not-built), and replicas could no longer check each other.
 - **The authorization's own commit is an eighth of `apply`.** It could wait for the captures and share theirs. That wasn't built, since a checkout would show `pending` for a second longer, and a new leader would ask for all those authorizations again.
 - **Freed time becomes more rounds.** These nodes were 92% to 100% busy with every kind of order, so only a ramp can show a gain as capacity. None was run.

@@ -70,7 +70,8 @@ class BusySealingTest {
 
     private static int sealedBy(Machine machine) {
         return IntStream.rangeClosed(1, 3)
-                .map(shard -> machine.disk().list("shards/" + shard + "/segments").size())
+                .map(shard ->
+                        machine.disk().list("shards/" + shard + "/segments").size())
                 .sum();
     }
 
