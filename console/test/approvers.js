@@ -110,6 +110,7 @@ export function approverTests() {
       await agree();
       await see("The debt is lower by NZ$3.00");
       assert.equal(await payable(noun), -400);
+      await page.getByRole("cell", { name: "by wire" }).first().waitFor();
     });
   }
 
@@ -120,7 +121,7 @@ export function approverTests() {
     await visit("sellers/owing");
     await enter("Record a repayment", "3", "by wire");
     await agree();
-    await closed();
+    await see("This is above the key's threshold");
     await enter("Record a repayment", "3", "by wire");
     await agree();
     await see("tick the box if you mean another repayment");

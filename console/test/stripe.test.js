@@ -76,3 +76,12 @@ test("stripe: a capture that fails afterwards fails all of its legs", async () =
   await visit("checkouts?find=bouncer");
   await page.getByRole("row", { name: /\$0\.00.*Failed later bounced/ }).waitFor();
 });
+
+test("stripe: the sandbox offers only cards that do what they say", async () => {
+  await visit("sandbox");
+  await press("Make a checkout");
+  await page.getByLabel("Card").selectOption({ label: "The capture is declined" });
+  assert.equal(await page.getByRole("option", { name: /second capture|stay pending/ }).count(), 0);
+  await agree();
+  await see("Capture declined");
+});

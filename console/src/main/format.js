@@ -70,12 +70,15 @@ export const capital = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 /** @param {string} code such as `timed_out` */
 export const words = (code) => capital(code.replaceAll("_", " "));
 
-/** The node gives a key's limit in minor units. @param {string} text */
+/** The node names a key's limits by their fields, and gives them in minor units. @param {string} text */
 const withLimit = (text) =>
-  text.replace(
-    /max_amount in ([A-Z]{3}) is (\d+)/,
-    (_, currency, amount) => `limit is ${money(BigInt(amount), currency)}`,
-  );
+  text
+    .replace(
+      /max_amount in ([A-Z]{3}) is (\d+)/,
+      (_, currency, amount) => `limit is ${money(BigInt(amount), currency)}`,
+    )
+    .replace("key's approval_above", "key's threshold")
+    .replace("key's daily_amount", "key's daily amount");
 
 /** @param {unknown} error */
 export const sentence = (error) => `${capital(withLimit(error instanceof Error ? error.message : String(error)))}.`;

@@ -49,6 +49,9 @@ function change({ seller, version, reserve, keep, payout_group, block_if_in_debt
     },
     async (field) => {
       const [bps, hold_s] = [scaled(field, "percent", 100), scaled(field, "days", DAY_S)];
+      if (bps > 10_000 || (bps > 0 && hold_s === 0)) {
+        throw new Error("a reserve holds at most 100 percent, and needs a number of days");
+      }
       const kept = { ...keep, [currency]: minorUnits(field("keep"), currency, 0) };
       await call("PUT", url`/v1/sellers/${seller}/settings`, {
         reserve: bps > 0 || hold_s > 0 ? { bps, hold_s } : undefined,
@@ -86,7 +89,7 @@ const ENDS = [
   { noun: "write-off", verb: "Write off", text: "becomes the platform's loss." },
 ];
 
-/** @type {(entry: Entry & {repayment?: string, write_off?: string}) => Transfer} */
+/** @type {(entry: Entry) => Transfer} */
 const settlementIn = ({ repayment, write_off, currency, postings, posted_at }) => ({
   id: repayment ?? write_off ?? "",
   status: "posted",

@@ -104,6 +104,8 @@
  * @property {string} [payout]
  * @property {string} [reason]
  * @property {string} [for_checkout]
+ * @property {string} [repayment]
+ * @property {string} [write_off]
  * @property {{account: string, debit: number, credit: number}[]} postings
  */
 

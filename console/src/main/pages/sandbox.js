@@ -6,7 +6,7 @@ import { may } from "../actions.js";
 import { newId } from "../once.js";
 import { minorUnits } from "../amounts.js";
 import { call, get, session, url } from "../api.js";
-import { ask, choice, input } from "../dialog.js";
+import { ask, askOnceRead, choice, input } from "../dialog.js";
 import { h } from "../dom.js";
 import { money, plural, words } from "../format.js";
 import { badge, button, heading, notice, quiet } from "../parts.js";
@@ -39,6 +39,12 @@ const CARDS = [
   ["tok_3ds", "The shopper must pass 3-D Secure"],
 ];
 
+/** An order at Stripe has no second capture, and its one is never pending. @type {[string, string][]} */
+const ONE_CAPTURE_CARDS = [
+  ...CARDS.filter(([token]) => !token.endsWith("_capture")),
+  ["tok_decline_capture", "The capture is declined"],
+];
+
 const SURPRISES = {
   chargeback: "Charge a capture back",
   payout_return: "Return a payout",
@@ -53,6 +59,15 @@ const legsIn = (field) =>
   });
 
 function makeCheckout() {
+  /** @type {Promise<{gateways: {one_capture: boolean}[]}>} */
+  const read = get("/v1/gateways");
+  askOnceRead("Make a checkout", read, ({ gateways }) =>
+    askForCheckout(gateways[0]?.one_capture ? ONE_CAPTURE_CARDS : CARDS),
+  );
+}
+
+/** @param {[string, string][]} cards */
+function askForCheckout(cards) {
   const id = newId("order");
   ask(
     {
@@ -66,7 +81,7 @@ function makeCheckout() {
         return { sum, text: "is charged to a simulated card.", verb: `Pay ${sum}` };
       },
       fields: [
-        choice("Card", "card", CARDS, "tok_visa"),
+        choice("Card", "card", cards, "tok_visa"),
         input("USD for alder-books", "alder-books", "25.99"),
         input("USD for copperleaf", "copperleaf", "10.00"),
       ],

@@ -1,7 +1,7 @@
 // A seller's statement in one currency, on screen and as a file.
 
-/** @import { Place, Statement } from "../types.js" */
-import { Problem, get, search, url } from "../api.js";
+/** @import { Place, Statement, StatementLine } from "../types.js" */
+import { Problem, get, lookUp, search, url } from "../api.js";
 import { downloadCsv } from "../download.js";
 import { fieldsAround, form, h } from "../dom.js";
 import { count, money, sentence, time, words } from "../format.js";
@@ -61,6 +61,14 @@ function toolbar(seller, range, fault) {
   );
 }
 
+/** That of a repayment or write-off isn't in its entry. @type {(seller: string, line: StatementLine) => Promise<StatementLine>} */
+async function withReason(seller, line) {
+  const [list, id] = line.repayment ? ["repayments", line.repayment] : ["write-offs", line.write_off];
+  /** @type {{reason?: string} | undefined} */
+  const saved = id ? await lookUp(url`/v1/sellers/${seller}/${list}/${id}`) : undefined;
+  return { ...line, reason: saved?.reason ?? line.reason };
+}
+
 /** @type {(place: Place, currency: string) => Promise<Element[]>} */
 export async function statement({ id, query }, currency) {
   const range = { currency, from: query.get("from") ?? "", to: query.get("to") ?? "" };
@@ -83,7 +91,7 @@ export async function statement({ id, query }, currency) {
   return [
     toolbar(id, range),
     table(
-      page.entries,
+      await Promise.all(page.entries.map((line) => withReason(id, line))),
       [
         ["Posted (UTC)", (line) => quiet(time(line.posted_at))],
         ["Entry", (line) => words(line.kind)],
