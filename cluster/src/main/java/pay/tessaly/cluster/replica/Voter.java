@@ -312,7 +312,8 @@ final class Voter implements Consensus.Owner {
         if (continuity.isImminent()) {
             // Another leader would begin the comparison anew, while clients wait.
             handOver.postponeHandBack();
-        } else if (continuity.needsItsLeader()) {
+        } else if (continuity.needsItsLeader() || current.gate().isLossUnseen()) {
+            // Nor would it know which sales can show that the archive was switched.
             handOver.postponeHandBackWhileHealthy();
         }
         int successor =
