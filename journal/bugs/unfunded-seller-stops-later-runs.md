@@ -6,6 +6,8 @@
 
 **Cause.** A seller was postponed whenever anything was pending, which is always so in a live shop.
 
-**Fix.** A run's step states how much is pending. A seller whom that won't cover is listed as `insufficient_funds`, and the run goes on.
+**Fix.** The first step after each reading states all that the provider has, available or pending. A seller who waits for more is listed as `insufficient_funds`, and the run goes on.
+
+**A first version** judged a seller at once, by a reading that could be older than their sale and that counted some payouts twice. A model's reading of it showed that it could leave out a seller whose money was coming.
 
 **Test.** `WaitingRunTest.aRunDoesNotWaitForMoneyThatIsNotOnItsWay`.

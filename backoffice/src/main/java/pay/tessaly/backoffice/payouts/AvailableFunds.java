@@ -49,6 +49,9 @@ final class AvailableFunds {
     /** The most that the sweep's paid and pending payouts may add up to, by the latest reading. */
     private long ceiling;
 
+    /** All that the provider has. Only a reading's first step gets it, since a seller who is postponed later may have sold since. */
+    private long whole = Long.MAX_VALUE;
+
     private long pending;
     private boolean hasReading;
     private long readMs;
@@ -101,9 +104,9 @@ final class AvailableFunds {
 
     /** For the step that {@link #allow} has just allowed. */
     Ceiling ceilingOfStep() {
-        return pending > 0 && sweeps.mayPostpone()
-                ? new Ceiling(Math.max(0, ceiling), ceiling + pending)
-                : Ceiling.NONE;
+        long later = whole;
+        whole = Long.MAX_VALUE;
+        return pending > 0 && sweeps.mayPostpone() ? new Ceiling(Math.max(0, ceiling), later) : Ceiling.NONE;
     }
 
     private int doneBy(Sweep sweep) {
@@ -163,6 +166,7 @@ final class AvailableFunds {
                 .sum();
         ceiling = base + balance.available() - taken;
         pending = balance.pending();
+        whole = balance.available() + pending;
         hasReading = true;
         readMs = reactor.loop().nowMs();
         doneAtReading = doneBy(sweep);

@@ -5,10 +5,10 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
 
 /**
- * The most that a sweep's paid and pending payouts may add up to, by what the provider has. Since V0_8.
+ * What a provider's balance allows a sweep. Since V0_8.
  *
- * @param now a seller who doesn't fit under it is {@link Postponed}
- * @param later once the provider's pending money is available too. Nobody waits for more than that
+ * @param now the most that its paid and pending payouts may add up to. A seller who doesn't fit is {@link Postponed}
+ * @param later all that the provider has, with what is pending. A seller who was postponed before this step waits for no more than that
  */
 public record Ceiling(long now, long later) implements Encodable {
     public static final Ceiling NONE = new Ceiling(Long.MAX_VALUE, Long.MAX_VALUE);

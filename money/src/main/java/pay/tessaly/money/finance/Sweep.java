@@ -117,10 +117,6 @@ public final class Sweep {
         return ceiling.isNone() || amount <= ceiling.now() - sumOfPayouts();
     }
 
-    boolean fitsLater(long amount, Ceiling ceiling) {
-        return amount <= ceiling.later() - sumOfPayouts() - postponed.sum();
-    }
-
     public boolean hasRecoveredToCount() {
         return awaitsRecovered && !hasAccountsLeft();
     }

@@ -248,10 +248,8 @@ public final class Sweeps implements Encodable {
             left -= next.costOfReading();
             if (fits) {
                 examine(sweep, next, dues.to(next, sweep.terms), step, nowMs, effects);
-            } else if (sweep.fitsLater(amount, step.ceiling())) {
-                sweep.postponed.put(next.seller(), amount);
             } else {
-                skip(sweep, next.seller(), Fate.INSUFFICIENT_FUNDS, amount);
+                sweep.postponed.put(next.seller(), amount);
             }
         }
         fileIfOver(sweep);
@@ -272,11 +270,14 @@ public final class Sweeps implements Encodable {
             // What is due leaves out all that is postponed. The seller keeps their place meanwhile.
             sweep.postponed.put(seller, 0);
             long due = Math.min(saved, dues.to(accounts, sweep.terms));
-            if (due > 0 && dues.barTo(seller, sweep.terms) == null) {
-                sweep.postponed.put(seller, due);
-            } else {
+            if (due <= 0 || dues.barTo(seller, sweep.terms) != null) {
                 sweep.postponed.remove(seller);
                 examine(sweep, accounts, due, step, nowMs, effects);
+            } else if (due > step.ceiling().later()) {
+                sweep.postponed.remove(seller);
+                skip(sweep, seller, Fate.INSUFFICIENT_FUNDS, due);
+            } else {
+                sweep.postponed.put(seller, due);
             }
         }
     }
