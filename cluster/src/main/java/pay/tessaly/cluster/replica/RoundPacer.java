@@ -20,14 +20,16 @@ final class RoundPacer {
     private static final long WINDOW_MS = 5000;
 
     private final BooleanSupplier isTicking;
+    private final BooleanSupplier isSparing;
     private long windowStartMs;
     private long quickestMs = Long.MAX_VALUE;
     private long quickestBeforeMs = Long.MAX_VALUE;
     private long gapMs = NEVER;
     private long lastSentMs;
 
-    RoundPacer(long nowMs, BooleanSupplier isTicking) {
+    RoundPacer(long nowMs, BooleanSupplier isTicking, BooleanSupplier isSparing) {
         this.isTicking = isTicking;
+        this.isSparing = isSparing;
         windowStartMs = nowMs;
     }
 
@@ -59,7 +61,7 @@ final class RoundPacer {
             return 0;
         }
         if (gapMs == NEVER) {
-            return overlaps() && inFlight < MAX_IN_FLIGHT_BY_TICKS ? 0 : NEVER;
+            return overlaps() && !isSparing.getAsBoolean() && inFlight < MAX_IN_FLIGHT_BY_TICKS ? 0 : NEVER;
         }
         return inFlight < MAX_IN_FLIGHT ? Math.max(0, lastSentMs + gapMs - nowMs) : NEVER;
     }
