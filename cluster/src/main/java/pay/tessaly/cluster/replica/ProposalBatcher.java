@@ -157,7 +157,7 @@ final class ProposalBatcher implements Leader {
         confirmed = new SlicedQueue<>(new Slices(loop).keepingUp(), read -> guard.execute(() -> serve(read)));
         startedMs = loop.nowMs();
         earlierLeaseEndMs = consensus.earlierLeaseLeftMs() + loop.nowMs();
-        pacer = new RoundPacer(loop.nowMs(), reactorTick::isGathering, reactorTick::isSparing);
+        pacer = new RoundPacer(loop.nowMs(), reactorTick::isGathering);
         this.consensus = consensus;
         this.lacksRoom = lacksRoom;
         confirmedMs = loop.nowMs() - Consensus.LEASE_MS;

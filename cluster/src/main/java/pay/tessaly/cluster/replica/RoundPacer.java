@@ -20,16 +20,14 @@ final class RoundPacer {
     private static final long WINDOW_MS = 5000;
 
     private final BooleanSupplier isTicking;
-    private final BooleanSupplier isSparing;
     private long windowStartMs;
     private long quickestMs = Long.MAX_VALUE;
     private long quickestBeforeMs = Long.MAX_VALUE;
     private long gapMs = NEVER;
     private long lastSentMs;
 
-    RoundPacer(long nowMs, BooleanSupplier isTicking, BooleanSupplier isSparing) {
+    RoundPacer(long nowMs, BooleanSupplier isTicking) {
         this.isTicking = isTicking;
-        this.isSparing = isSparing;
         windowStartMs = nowMs;
     }
 
@@ -61,7 +59,7 @@ final class RoundPacer {
             return 0;
         }
         if (gapMs == NEVER) {
-            return overlaps() && !isSparing.getAsBoolean() && inFlight < MAX_IN_FLIGHT_BY_TICKS ? 0 : NEVER;
+            return overlaps() && inFlight < MAX_IN_FLIGHT_BY_TICKS ? 0 : NEVER;
         }
         return inFlight < MAX_IN_FLIGHT ? Math.max(0, lastSentMs + gapMs - nowMs) : NEVER;
     }

@@ -10,8 +10,6 @@ import pay.tessaly.cluster.host.Loop;
  * <p>Raft's messages never wait, nor does anything that has been sent. So a round that has started runs at full speed, and a
  * gateway call leaves as soon after the check of its lease as it does without ticks.
  *
- * <p>A reactor that keeps missing ticks has no time for so many. For a while it takes every second one, with one round at a time.
- *
  * <p>Nothing waits on a quiet reactor, nor on one that has fallen a tick behind, where work gathers by itself. Ticks fall on
  * the cluster's time of day, so all nodes have them together. Only speed depends on that.
  */
@@ -30,11 +28,8 @@ public final class Tick {
     /** A reactor with room misses ticks only in pauses. See journal/the-opening.md. */
     private static final double MISSED_SHARE_WHEN_FULL = 0.25;
 
-    /** Only by trying the short ticks again can it tell whether it has time for them. */
-    private static final long SPARING_MS = 10_000;
-
-    /** It outlasts such a try, since a moment's room is none for another replica. */
-    private static final long STAYS_FULL_MS = 2 * SPARING_MS;
+    /** Its load swings, and a second's room is none for another replica. */
+    private static final long STAYS_FULL_MS = 10_000;
 
     private final Loop loop;
     private final RateMeter messages;
@@ -44,8 +39,6 @@ public final class Tick {
     private long aheadMs;
     private boolean ticking;
     private boolean gathering;
-    private boolean sparing;
-    private long sparingUntilMs = Long.MIN_VALUE;
     private volatile long fullUntilMs = Long.MIN_VALUE;
 
     Tick(Loop loop) {
@@ -80,11 +73,6 @@ public final class Tick {
         return loop.nowMs() < fullUntilMs;
     }
 
-    /** Whether it saves CPU at the price of waiting. */
-    public boolean isSparing() {
-        return sparing;
-    }
-
     void withAnswers(Runnable task) {
         gather(answers, task);
     }
@@ -102,11 +90,7 @@ public final class Tick {
     }
 
     private long nextMs() {
-        return loop.nowMs() + periodMs() - Math.floorMod(loop.wallMs() + aheadMs, periodMs());
-    }
-
-    private long periodMs() {
-        return sparing ? 2 * PERIOD_MS : PERIOD_MS;
+        return loop.nowMs() + PERIOD_MS - Math.floorMod(loop.wallMs() + aheadMs, PERIOD_MS);
     }
 
     private void beginAt(long dueMs) {
@@ -114,10 +98,10 @@ public final class Tick {
     }
 
     private void begin(long lateMs) {
-        countMissed(lateMs / PERIOD_MS);
         long nextMs = nextMs();
+        countMissed(lateMs / PERIOD_MS);
         boolean goesOn = HYSTERESIS * messages.perS(loop.nowMs()) >= BUSY_MESSAGES_PER_S;
-        boolean gathers = goesOn && lateMs < periodMs();
+        boolean gathers = goesOn && lateMs < PERIOD_MS;
         runAll(answers);
         // A task, so that the answers are sent first. They acknowledge the requests that wait in the same sockets,
         // where reading those would send a segment for that alone.
@@ -128,10 +112,8 @@ public final class Tick {
         missed.add((int) ticks);
         long nowMs = loop.nowMs();
         if (missed.perS(nowMs) * PERIOD_MS >= MISSED_SHARE_WHEN_FULL * 1000) {
-            sparingUntilMs = nowMs + SPARING_MS;
             fullUntilMs = nowMs + STAYS_FULL_MS;
         }
-        sparing = nowMs < sparingUntilMs;
     }
 
     private void read(long nextMs, boolean goesOn, boolean gathers) {
