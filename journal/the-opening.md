@@ -80,10 +80,11 @@ A rebuild costs the survivors its copies, and then half as many replicas again t
 | Slower copies | Not built. At the least pace a shard of this sale is copied in 16 s, and following it is the lasting cost |
 | Wait for every silent zone, as [for a region](regions.md) | Not built. An idle cluster would be without its margin for no reason |
 | Wait while the node uses most of its CPU | Not built. One-core nodes were 85% busy at 350 checkouts a second each, which is a small part of what they carry |
-| **Wait while the node misses its ticks** (e9593fd74) | Such a node takes none of a dead node's replicas until that has been silent for five minutes, and then one at a time |
+| Wait while the node misses its ticks (e9593fd74, reverted) | Such a node takes none of a dead node's replicas until that has been silent for five minutes, and then one at a time |
 | **Call off a move that is no longer a gain** (c6548e05b) | A node that returns keeps what hasn't been switched yet |
 
-**The price** is that a shard on full nodes can be a replica short for four minutes longer, and is then rebuilt more slowly. Five minutes is a judgement of how long a machine takes to boot. `cluster remove` ends the wait.
+**The wait gained, and we took it out all the same.** A shard on full nodes could be a replica short for four minutes longer, and the manual promises a rebuild after 60 s. Speed mustn't weaken a promise.
+Rebuilding one replica at a time from the 60th second would keep that promise, and wasn't measured.
 
 Missed ticks follow the wait, where the use of the CPU doesn't. This is one run of realistic orders on three one-core nodes. A node counts as full from 25%.
 
@@ -97,7 +98,7 @@ Missed ticks follow the wait, where the use of the CPU doesn't. This is one run 
 
 ## After: 8d8f452e
 
-That build ran in turn with and without the changes above, on a machine that did nothing else. So both sides have that day's other gains. The sale was cut to 140 s at 25,000, with no burst and with funds due after 5 s.
+That build, which still had the wait, ran in turn with and without the changes above, on a machine that did nothing else. So both sides have that day's other gains. The sale was cut to 140 s at 25,000, with no burst and with funds due after 5 s.
 Two nodes were down from second 18 to 100. Each cell has three runs, and every audit was clean.
 
 | | Without | With |

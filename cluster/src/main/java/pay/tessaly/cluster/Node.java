@@ -138,8 +138,8 @@ public final class Node {
             inboxes.add(new Inbox(loop, reactor.router(), (from, message) -> deliver(reactor, from, message)));
         }
         slowness = new SlownessChecks(host, self.zone(), view.health());
-        membership = new Membership(
-                reactors.getFirst(), config, host, clock, slowness, departure::hasBegun, this::isFull, this::place);
+        membership =
+                new Membership(reactors.getFirst(), config, host, clock, slowness, departure::hasBegun, this::place);
         readiness = new Readiness(self, view, departure, warmUp, host.loops().getFirst());
         scatterGather = new ScatterGather(reactors.getFirst(), self.name());
         segments = new SegmentReader(host.archives(), view);
@@ -198,11 +198,6 @@ public final class Node {
                 lastTime.saveIfDue(first.wallMs());
             }
         }));
-    }
-
-    private boolean isFull() {
-        return reactors.stream()
-                .anyMatch(reactor -> reactor.messageBatcher().tick().isFull());
     }
 
     private boolean leadsPayments() {

@@ -17,7 +17,6 @@ public sealed interface DirectoryQuery extends Encodable {
      * @param leadersDigest of the last list of leaders that the node was sent, or 0
      * @param mayJoin false once the node has been a member in this run of its process
      * @param sightings those that the node has just made. Since V0_6
-     * @param full whether one of its reactors has no time to spare. Since V0_8
      */
     record Heartbeat(
             Member member,
@@ -27,8 +26,7 @@ public sealed interface DirectoryQuery extends Encodable {
             Build build,
             HealthReport health,
             boolean mayJoin,
-            List<Sighting> sightings,
-            boolean full)
+            List<Sighting> sightings)
             implements DirectoryQuery {}
 
     /** Answered with a {@link ClusterStatus}. */
@@ -45,17 +43,13 @@ public sealed interface DirectoryQuery extends Encodable {
                     Build build,
                     HealthReport health,
                     boolean mayJoin,
-                    List<Sighting> sightings,
-                    boolean full) -> {
+                    List<Sighting> sightings) -> {
                 member.write(out.number(0));
                 build.write(out.flag(leaving).number(leadersDigest).list(replicas, ReplicaStatus::write));
                 health.write(out);
                 out.flag(mayJoin);
-                if (full || !sightings.isEmpty()) {
+                if (!sightings.isEmpty()) {
                     out.list(sightings, Sighting::write);
-                }
-                if (full) {
-                    out.flag(true);
                 }
             }
             case Status() -> out.number(1);
@@ -74,8 +68,7 @@ public sealed interface DirectoryQuery extends Encodable {
                         Build.read(in),
                         HealthReport.read(in),
                         in.flag(),
-                        in.remaining() > 0 ? in.list(Sighting::read) : List.of(),
-                        in.remaining() > 0 && in.flag());
+                        in.remaining() > 0 ? in.list(Sighting::read) : List.of());
             case 1 -> new Status();
             default -> throw MalformedException.unknown("directory query", tag);
         };

@@ -25,7 +25,6 @@ final class Heartbeats {
     private final FeatureLevel newestLevel;
     private final ClusterSettings settings;
     private final BooleanSupplier leaving;
-    private final BooleanSupplier full;
     private final LeaseRenewal renewal;
     private final Supplier<List<Sighting>> sightings;
     private final Tenure tenure;
@@ -41,7 +40,6 @@ final class Heartbeats {
             FeatureLevel newestLevel,
             ClusterSettings settings,
             BooleanSupplier leaving,
-            BooleanSupplier full,
             LeaseRenewal renewal,
             Tenure tenure,
             Supplier<List<Sighting>> sightings) {
@@ -51,7 +49,6 @@ final class Heartbeats {
         this.newestLevel = newestLevel;
         this.settings = settings;
         this.leaving = leaving;
-        this.full = full;
         this.renewal = renewal;
         this.tenure = tenure;
     }
@@ -78,8 +75,7 @@ final class Heartbeats {
                     build(reactor.view().placement()),
                     reactor.view().health().report(),
                     mayJoin,
-                    sightings.get(),
-                    reactor.view().placement().featureLevel().atLeast(FeatureLevel.V0_8) && full.getAsBoolean());
+                    sightings.get());
             long askedMs = reactor.loop().nowMs();
             startedMs = Math.min(startedMs, askedMs);
             reactor.router().read(Shard.DIRECTORY_ID, heartbeat, 0, answer -> onAnswer(answer, askedMs));

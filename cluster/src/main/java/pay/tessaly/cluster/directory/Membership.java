@@ -95,7 +95,6 @@ public final class Membership {
             ClusterClock clock,
             SlownessChecks slowness,
             BooleanSupplier leaving,
-            BooleanSupplier full,
             Runnable onChange) {
         this.reactor = reactor;
         self = config.self();
@@ -118,7 +117,7 @@ public final class Membership {
         locator = new DirectoryLocator(reactor.loop(), self, seeds, this::send);
         Tenure tenure = new Tenure(self.name(), disk, worker);
         heartbeats = new Heartbeats(
-                reactor, self, newestLevel, clusterSettings, leaving, full, renewal, tenure, this::takeSightings);
+                reactor, self, newestLevel, clusterSettings, leaving, renewal, tenure, this::takeSightings);
         peers = new GossipPeers(List.of(self.address()), 0);
         cutOff = new CutOffWatch(reactor.loop(), reactor.view(), () -> peers.sample(), this::wideSample, this::ping);
         Decoder file = Format.NODE.read(disk, FILE);

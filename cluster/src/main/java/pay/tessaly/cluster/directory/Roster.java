@@ -10,7 +10,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
@@ -39,8 +38,6 @@ final class Roster implements Health {
     private final Map<Sighting, Claim> claims = new LinkedHashMap<>();
     private final ZoneOutages zoneOutages = new ZoneOutages();
     private Set<String> awaitedZones = Set.of();
-    private final Deaths deaths = new Deaths();
-    private Set<String> rebooting = Set.of();
     private List<Presence> presences = List.of();
     private boolean wasComplete;
     private boolean hasNews = true;
@@ -62,22 +59,12 @@ final class Roster implements Health {
         nowMs = loop.nowMs();
         heard.values().removeIf(last -> nowMs - last.atMs > DEAD_MS);
         claims.values().removeIf(claim -> nowMs - claim.lastMs > silentMs());
-        Set<String> wereRebooting = rebooting;
-        rebooting = deaths.update(dead(), nowMs);
-        hasNews |= !rebooting.equals(wereRebooting);
         if (isComplete()) {
             Set<String> before = awaitedZones;
             awaitedZones =
                     zoneOutages.update(SilentZones.of(placement.get().members(), node -> of(node).isAlive()), nowMs);
             hasNews |= !awaitedZones.equals(before);
         }
-    }
-
-    private Set<String> dead() {
-        return placement.get().members().stream()
-                .map(Member::name)
-                .filter(node -> of(node) == Presence.DEAD)
-                .collect(Collectors.toSet());
     }
 
     /** Whether anything that a decision can depend on has changed since the last call. */
@@ -96,7 +83,6 @@ final class Roster implements Health {
     private static boolean saysTheSame(DirectoryQuery.Heartbeat one, DirectoryQuery.Heartbeat other) {
         return one.member().equals(other.member())
                 && one.leaving() == other.leaving()
-                && one.full() == other.full()
                 && one.replicas().equals(other.replicas())
                 && one.build().equals(other.build())
                 && one.health().impaired() == other.health().impaired();
@@ -162,17 +148,6 @@ final class Roster implements Health {
     public boolean isImpaired(String node) {
         Heard last = heard.get(node);
         return last != null && last.heartbeat.health().impaired();
-    }
-
-    @Override
-    public boolean isFull(String node) {
-        Heard last = heard.get(node);
-        return last != null && last.heartbeat.full();
-    }
-
-    @Override
-    public boolean mayBeRebooting(String node) {
-        return rebooting.contains(node);
     }
 
     @Override

@@ -24,12 +24,6 @@ public interface Health {
     /** Whether it last said that it shouldn't lead. */
     boolean isImpaired(String node);
 
-    /** Whether it last said that it has no time to spare. */
-    boolean isFull(String node);
-
-    /** For a dead node: whether it fell silent so recently that it may only be rebooting. */
-    boolean mayBeRebooting(String node);
-
     /** Whether all of the zone fell silent, and so recently that its replicas aren't worth rebuilding yet. */
     boolean isAwaited(String zone);
 

@@ -181,7 +181,7 @@ public final class Planner {
         }
         if (to == null
                 || (reason == Reason.BALANCE && !hosts.improves(from, to, peers))
-                || (!forced && arriving.of(to.name()) >= (expendable ? MAX_MOVES_TO_NODE : mostMoves(from, to)))) {
+                || (!forced && arriving.of(to.name()) >= MAX_MOVES_TO_NODE)) {
             return false;
         }
         hosts.shift(shard.destination(replicaId), to.name());
@@ -190,17 +190,6 @@ public final class Planner {
         countMove(next, 1);
         shards.set(shard.id(), next);
         return true;
-    }
-
-    /**
-     * A node that is full would pay for a rebuild in refused checkouts, and for each replica that it then follows. So it takes a dead
-     * node's replicas one at a time, and none while that node may yet return with them. Removing the node ends both.
-     */
-    private int mostMoves(Member from, Member to) {
-        if (!isLost(from) || from.state() == Member.State.REMOVED || !health.isFull(to.name())) {
-            return MAX_MOVES_TO_NODE;
-        }
-        return health.mayBeRebooting(from.name()) ? 0 : 1;
     }
 
     private boolean mayStartMove(Shard shard, int replicaId, Reason reason) {

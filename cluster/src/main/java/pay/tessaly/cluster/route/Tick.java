@@ -25,26 +25,17 @@ public final class Tick {
     /** A front reactor ticks this much earlier, or what it reads would just miss the rounds of the same tick. */
     private static final long FRONT_AHEAD_MS = 1;
 
-    /** A reactor with room misses ticks only in pauses. See journal/the-opening.md. */
-    private static final double MISSED_SHARE_WHEN_FULL = 0.25;
-
-    /** Its load swings, and a second's room is none for another replica. */
-    private static final long STAYS_FULL_MS = 10_000;
-
     private final Loop loop;
     private final RateMeter messages;
-    private final RateMeter missed;
     private final ArrayDeque<Runnable> answers = new ArrayDeque<>();
     private final ArrayDeque<Runnable> rounds = new ArrayDeque<>();
     private long aheadMs;
     private boolean ticking;
     private boolean gathering;
-    private volatile long fullUntilMs = Long.MIN_VALUE;
 
     Tick(Loop loop) {
         this.loop = loop;
         messages = new RateMeter(loop.nowMs());
-        missed = new RateMeter(loop.nowMs());
     }
 
     /** For a reactor that has no replicas. */
@@ -63,14 +54,6 @@ public final class Tick {
     /** Whether work now waits for the next tick. */
     public boolean isGathering() {
         return gathering;
-    }
-
-    /**
-     * Whether the reactor has lately had no time to spare. Its use of the CPU can't tell, since it spends what is left on smaller
-     * batches. Any thread may ask.
-     */
-    public boolean isFull() {
-        return loop.nowMs() < fullUntilMs;
     }
 
     void withAnswers(Runnable task) {
@@ -99,21 +82,12 @@ public final class Tick {
 
     private void begin(long lateMs) {
         long nextMs = nextMs();
-        countMissed(lateMs / PERIOD_MS);
         boolean goesOn = HYSTERESIS * messages.perS(loop.nowMs()) >= BUSY_MESSAGES_PER_S;
         boolean gathers = goesOn && lateMs < PERIOD_MS;
         runAll(answers);
         // A task, so that the answers are sent first. They acknowledge the requests that wait in the same sockets,
         // where reading those would send a segment for that alone.
         loop.execute(() -> read(nextMs, goesOn, gathers));
-    }
-
-    private void countMissed(long ticks) {
-        missed.add((int) ticks);
-        long nowMs = loop.nowMs();
-        if (missed.perS(nowMs) * PERIOD_MS >= MISSED_SHARE_WHEN_FULL * 1000) {
-            fullUntilMs = nowMs + STAYS_FULL_MS;
-        }
     }
 
     private void read(long nextMs, boolean goesOn, boolean gathers) {

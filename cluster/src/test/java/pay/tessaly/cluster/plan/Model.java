@@ -30,10 +30,6 @@ final class Model implements Health {
 
     final Set<String> impaired = new HashSet<>();
 
-    final Set<String> full = new HashSet<>();
-
-    final Set<String> rebooting = new HashSet<>();
-
     final Set<String> awaitedZones = new HashSet<>();
 
     /** Their replicas wait for as long as a peer is down. */
@@ -169,16 +165,6 @@ final class Model implements Health {
     @Override
     public boolean isImpaired(String node) {
         return impaired.contains(node);
-    }
-
-    @Override
-    public boolean isFull(String node) {
-        return full.contains(node);
-    }
-
-    @Override
-    public boolean mayBeRebooting(String node) {
-        return rebooting.contains(node);
     }
 
     @Override

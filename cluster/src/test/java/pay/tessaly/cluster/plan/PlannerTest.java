@@ -200,43 +200,6 @@ class PlannerTest {
         assertThat(model.leaders("a").values()).hasSize(6).containsOnly(2L);
     }
 
-    private static Model fullBesideOneRebooting() {
-        Model model = new Model(nodes(0, 6, 1), 12, 12);
-        IntStream.range(0, 5).forEach(node -> model.full.add("n" + node));
-        model.presence.put("n5", Health.Presence.DEAD);
-        model.rebooting.add("n5");
-        model.settle();
-        assertThat(model.switches).isZero();
-        return model;
-    }
-
-    @Test
-    void fullNodesWaitOutARebootAndThenRebuildOneReplicaAtATime() {
-        Model model = fullBesideOneRebooting();
-        model.rebooting.clear();
-        while (model.step()) {
-            assertThat(model.placement.shards().stream()
-                            .map(Shard::move)
-                            .filter(move -> move != null && move.from().equals("n5"))
-                            .map(Shard.Move::to))
-                    .doesNotHaveDuplicates();
-        }
-        assertThat(model.placement.shards()).noneMatch(shard -> shard.involves("n5"));
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void roomOrAnOperatorEndsTheWaitForAReboot(boolean isRemoved) {
-        Model model = fullBesideOneRebooting();
-        if (isRemoved) {
-            model.put(model.placement.member("n5").with(Member.State.REMOVED));
-        } else {
-            model.full.clear();
-        }
-        model.settle();
-        assertThat(model.placement.shards()).noneMatch(shard -> shard.involves("n5"));
-    }
-
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5})
     void aMoveOutlivesItsTargetAtAnyStep(int steps) {

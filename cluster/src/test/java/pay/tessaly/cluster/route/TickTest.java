@@ -71,24 +71,6 @@ class TickTest {
     }
 
     @Test
-    void aReactorIsFullOnlyWhileItKeepsMissingTicks() {
-        for (int second = 0; second < 5; second++) {
-            work(20, 950);
-            loop.stall(50);
-        }
-        assertThat(tick.isFull()).isFalse();
-
-        for (int turn = 0; turn < 150; turn++) {
-            work(200, 2);
-            loop.stall(18);
-        }
-        assertThat(tick.isFull()).isTrue();
-
-        work(20, 15_000);
-        assertThat(tick.isFull()).isFalse();
-    }
-
-    @Test
     void ticksEndWithTheLoadAndLeaveNothingWaiting() {
         work(20, 2000);
         work(0, 5000);
