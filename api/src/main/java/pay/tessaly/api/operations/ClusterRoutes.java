@@ -106,6 +106,7 @@ public final class ClusterRoutes {
         int replicas = replicas(body, "replicas", Shard.MIN_REPLICAS, nodes);
         Founding founding = ShardKinds.founding(
                         nodes,
+                        node.self().cores(),
                         new Founding.Replicas(
                                 replicas,
                                 replicas(body, "directory_replicas", Math.max(replicas, Shard.MIN_REPLICAS), nodes)),

@@ -14,7 +14,13 @@ public final class ShardKinds {
     public static final List<String> ALL = List.of(CHECKOUT, LEDGER);
 
     /** Ledger shards stay few, so that outbox batches stay full and platform balances cheap to read. */
-    private static final int MAX_LEDGER_SHARDS = 12;
+    private static final int FEW_LEDGER_SHARDS = 12;
+
+    /** But many large nodes take a rate at which one of twelve, on a slow machine, falls behind. See journal/fan-in.md. */
+    private static final int MANY_LEDGER_SHARDS = 48;
+
+    private static final int MANY_NODES = 16;
+    private static final int LARGE_NODE_CORES = 4;
 
     private static final int MAX_CHECKOUT_SHARDS = 2048;
 
@@ -23,14 +29,21 @@ public final class ShardKinds {
 
     private ShardKinds() {}
 
-    /** A count of 0 is chosen to suit the nodes. */
-    public static Founding founding(int nodes, Founding.Replicas replicas, int checkoutShards, int ledgerShards) {
+    /**
+     * A count of 0 is chosen to suit the nodes.
+     *
+     * @param cores of one of them
+     */
+    public static Founding founding(
+            int nodes, int cores, Founding.Replicas replicas, int checkoutShards, int ledgerShards) {
+        int mostLedgerShards =
+                nodes >= MANY_NODES && cores >= LARGE_NODE_CORES ? MANY_LEDGER_SHARDS : FEW_LEDGER_SHARDS;
         return new Founding(
                 nodes,
                 replicas,
                 List.of(
                         new Founding.Kind(CHECKOUT, checkoutShards, MAX_CHECKOUT_SHARDS),
-                        new Founding.Kind(LEDGER, ledgerShards, MAX_LEDGER_SHARDS)));
+                        new Founding.Kind(LEDGER, ledgerShards, mostLedgerShards)));
     }
 
     /** The kind of shard whose saga makes this operation. */
