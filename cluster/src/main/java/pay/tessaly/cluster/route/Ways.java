@@ -8,6 +8,9 @@ import pay.tessaly.cluster.host.Loop;
  * the hub, which can have thousands a second while each caller has a few.
  */
 final class Ways {
+    private static final double SHORTEST_PACES_PER_S = 1000.0 / Pace.SHORTEST_CALLS_MS;
+    private static final double LONGEST_PACES_PER_S = 1000.0 / Pace.LONGEST_CALLS_MS;
+
     /** With this many calls for each peer in each interval, direct packets are full enough to be worth the hops saved. */
     private static final double DENSE_CALLS = 1.0 / 3;
 
@@ -21,12 +24,14 @@ final class Ways {
 
     private final Loop loop;
     private final View view;
+    private final Flow all;
     private final Flow toHubs;
     private final Flow toOthers;
 
     Ways(Loop loop, View view) {
         this.loop = loop;
         this.view = view;
+        all = new Flow(loop.nowMs());
         toHubs = new Flow(loop.nowMs());
         toOthers = new Flow(loop.nowMs());
     }
@@ -37,39 +42,43 @@ final class Ways {
             return Way.STRAIGHT;
         }
         Cells cells = view.cells();
+        long nowMs = loop.nowMs();
+        double mostPerS = Math.min(MAX_CALLS_PER_S, SHORTEST_PACES_PER_S * DENSE_CALLS * view.memberCount());
+        all.count(bytes, SHORTEST_PACES_PER_S, mostPerS, nowMs);
+        // The least rates give the cell a call for each hub, or for each other cell, in each of the longest paces.
         if (cells.isHub(shard)) {
-            // If its other nodes call as often, the cell then has a call for each hub in each of the longest paces.
-            double leastPerS = 1000.0 / Pace.LONGEST_CALLS_MS * cells.hubCount() / cells.usualSize;
-            if (!toHubs.relays(bytes, leastPerS, MAX_CALLS_PER_S, loop.nowMs())) {
-                return Way.STRAIGHT;
-            }
-            // A relay fills a packet for each hub or for each cell, whichever are fewer.
+            toHubs.count(bytes, LONGEST_PACES_PER_S * cells.hubCount() / cells.usualSize, MAX_CALLS_PER_S, nowMs);
+        } else {
+            toOthers.count(bytes, LONGEST_PACES_PER_S, mostPerS, nowMs);
+        }
+
+        if (all.isInRange && toOthers.isInRange) {
+            // The relay then fills a packet for every cell, and calls to hubs ride in those.
+            return Way.THROUGH_BOTH_CELLS;
+        } else if (cells.isHub(shard) && toHubs.isInRange) {
+            // It fills one for each hub or for each cell, whichever are fewer.
             return cells.hubCount() <= cells.usualSize ? Way.THROUGH_CALLERS_CELL : Way.THROUGH_BOTH_CELLS;
         }
-        // Fewer will do if packets go to the relay anyway.
-        double leastPerS = 1000.0 / (toHubs.relaying ? Pace.LONGEST_CALLS_MS : Pace.SHORTEST_CALLS_MS);
-        double mostPerS = Math.min(MAX_CALLS_PER_S, 1000.0 / Pace.SHORTEST_CALLS_MS * DENSE_CALLS * view.memberCount());
-        return toOthers.relays(bytes, leastPerS, mostPerS, loop.nowMs()) ? Way.THROUGH_BOTH_CELLS : Way.STRAIGHT;
+        return Way.STRAIGHT;
     }
 
     private static final class Flow {
         private final RateMeter calls;
         private final RateMeter bytes;
-        private boolean relaying;
+        private boolean isInRange;
 
         Flow(long nowMs) {
             calls = new RateMeter(nowMs);
             bytes = new RateMeter(nowMs);
         }
 
-        boolean relays(int callBytes, double leastPerS, double mostPerS, long nowMs) {
+        void count(int callBytes, double leastPerS, double mostPerS, long nowMs) {
             calls.count();
             bytes.add(callBytes);
             double perS = calls.perS(nowMs);
             double bytesPerS = bytes.perS(nowMs);
-            double slack = relaying ? HYSTERESIS : 1;
-            relaying = perS * slack >= leastPerS && perS <= mostPerS * slack && bytesPerS <= MAX_BYTES_PER_S * slack;
-            return relaying;
+            double slack = isInRange ? HYSTERESIS : 1;
+            isInRange = perS * slack >= leastPerS && perS <= mostPerS * slack && bytesPerS <= MAX_BYTES_PER_S * slack;
         }
     }
 }

@@ -42,6 +42,28 @@ class WaysTest {
         assertThat(ways.ofCall(shard, bytes)).isEqualTo(way);
     }
 
+    @ParameterizedTest
+    @CsvSource({"20, THROUGH_CALLERS_CELL, STRAIGHT", "6, THROUGH_BOTH_CELLS, THROUGH_BOTH_CELLS"})
+    void callsToHubsJoinOthersThatFillAPacketForEveryCell(long gapMs, Way toHub, Way toOther) {
+        VirtualLoop loop = new VirtualLoop();
+        View view = new View();
+        view.adopt(placementOf(201));
+        int hub = view.placement().shards("scarce").getFirst().id();
+        int other = view.placement().shards("numerous").getFirst().id();
+        Ways ways = new Ways(loop, view);
+
+        for (long ms = 0; ms < 5000; ms += 2) {
+            ways.ofCall(hub, 100);
+            if (ms % gapMs == 0) {
+                ways.ofCall(other, 100);
+            }
+            loop.pass(2);
+        }
+
+        assertThat(ways.ofCall(hub, 100)).isEqualTo(toHub);
+        assertThat(ways.ofCall(other, 100)).isEqualTo(toOther);
+    }
+
     private static Placement placementOf(int nodes) {
         List<Member> members = IntStream.range(0, nodes)
                 .mapToObj(node ->
