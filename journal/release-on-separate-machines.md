@@ -99,7 +99,7 @@ The sale began 120 s after the nodes' processes, when most had ended their rehea
 | The floor, 30 to 60, with `--pace-us 10000 --poll-us 10000 --cell 24` | All | 562, and a median of 277 |
 
 A submit took only 38 ms at the median. Of a typical checkout's 1,958 ms, 1,302 were in the outbox and on the way to the ledger, and 420 in the ledger's commit and answer.
-Nineteen nodes had under 5% idle, and the median node had 25%. We suspect the relays and the ledger's leaders, but didn't check which nodes those were.
+Nineteen nodes had under 5% idle, and the median node had 25%. We suspect the relays and the ledger's leaders, but didn't check which nodes those were. [The cause was found later](fan-in.md).
 
 **This may be a regression.** On [970 machines](thousand-machines.md), 0.3.0 added 1.5 to 2.3 s at p99 once it was warm, and this run didn't improve with time. The two had other machines and other days.
 

@@ -126,7 +126,7 @@ The zone was down from second 202 to 302, and that run's audit was clean. The 3 
 
 - Refusals began at 100,000 to 150,000 a second. From second 30, nearly every node's tunnel took 0.6 cores, which we have never seen it pass by much, and retransmitted. So we think that **packets give out first,** with 23 peers and 32 other machines to talk to.
 - **Two starved machines were in one group of three,** so those shards had no quick majority. Their commits took up to half a second, and three replicas fell behind far enough to need a copy.
-- **One slow ledger shard then stopped every checkout shard,** through the bound on the outbox. In the last 20 s, 39% of refusals said that the ledger was behind. That bound keeps memory flat, so we left it. With 24 ledger shards, at the lower rate, it was never reached.
+- **One slow ledger shard then stopped every checkout shard,** through the bound on the outbox. In the last 20 s, 39% of refusals said that the ledger was behind. That bound keeps memory flat, so we left it [until 0.8](fan-in.md). With 24 ledger shards, at the lower rate, it was never reached.
 - Four nodes had full collections in the first run, while they took checkpoints and copies of shards with long outboxes.
 - The slowness checks moved leaders off a starved machine only now and then. It fails them for a second at a time, and a machine that is merely full must not lose its leaders.
 - Three nodes were profiled from second 46 of the first run, when it got worse. We can't say how much of that the profiler caused.
