@@ -77,7 +77,8 @@ A trial build (d8b16e6c9) took turns of 10 s on 201 machines. These are typical 
 - **More ledger shards lost** on small machines: they spread the load, but add packets everywhere.
 - **The pace and the window stay.** Paces over 10 ms only added their wait. With the queue gone, a batch waits 2 ms for the window.
 
-In the suite `hub-packets`, the two ledger leaders of 36 nodes had 2.7 packets for a checkout, and now have 1.3. Clusters under 16 nodes never relay, and their seeds kept their fingerprints.
+In the suite `hub-packets`, the two ledger leaders of 36 nodes had 2.7 packets for a checkout, and now have 1.3. Clusters under 16 nodes never relay, and 12 seeds of `faults` kept their fingerprint.
+Sixteen processes, half of them of 0.7.0, sold 550 a second to two ledger shards with a clean audit. By arithmetic the new ones relayed at that rate, but we didn't count it.
 
 ## 24 machines of four cores, at 200,000 a second
 
