@@ -62,6 +62,11 @@ Two changes are on the leader alone, so they have only the stages' figures. Thes
 
 In one pair of whole runs, `apply` took 85.6 µs before and 83.1 after, while stages that we hadn't touched were about 8% dearer in the second.
 
+**Other traffic,** one run each with a clean audit. The newer build has the same hours' other work too.
+
+- With carts of 30 and 50 legs and a hot seller, at 600 a second, `apply` took 908 µs a checkout before and 862 after. The added p99 was 320 and 357 ms, so both missed the limit.
+- In `sale-quiet.json`, `apply` was 1.5% of the nodes' CPU. That run was cold and profiled, on one-core nodes, and added 99 ms at p99 where 15 are allowed. It had no control, so it says nothing about the quiet sale's wait.
+
 ## What failed, and wrong guesses
 
 | Tried | Result |
