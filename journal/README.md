@@ -18,19 +18,19 @@ code of its day. [The manual](../docs/README.md) describes the present, and [Arc
 | --- | --- |
 | Replication | [The library](consensus.md), [fencing](fencing.md), [the restart rule](restart-rule.md), [a dead peer](quorum-marks.md), [five replicas](five-replicas.md), [election timeouts](election-timeouts.md), [overlapped rounds](overlapped-rounds.md), [early elections](early-elections.md), [copied folders](copied-folders.md), [the fault model](fault-model.md), [the time of a restart](restart-time.md) |
 | Placement | [Planning](placement.md), [moves](moves.md), [splits](splits.md), [gossip](gossip.md), [busy hand-overs](busy-handover.md), [rolling restarts](rolling-restart.md), [reshaping](reshaping.md), [the loss of a region](regions.md) |
-| Health and overload | [Unfit nodes](node-health.md), [slow nodes](slow-nodes.md), [starved machines](starved-machines.md), [the time of day](cluster-clock.md), [admission](admission.md), [retries](retries.md), [a bound for everything](bounds.md), [cheap refusals](cheap-refusals.md), [the budget for reads](read-budget.md), [addresses that change](addresses.md), [a node that is cut off](cut-off.md), [work in slices](slices.md), [memory in bytes](memory-in-bytes.md) |
-| Stored data | [Repair](repair.md), [a cluster's own copy](lineage.md), [backup](backup.md), [recovery](recovery.md), [upgrades](feature-levels.md), [the oldest peer](upgrade-floor.md), [a shard's parts](shard-parts.md), [the archive's gate](archive-gate.md), [restoring from it](restoring-the-archive.md), [a trailing archive](trailing-archive.md), [evicting old history](tiering.md), [sealed segments](segments.md), [the disk as their cache](segments-as-a-cache.md), [what commands read](what-commands-read.md), [stamped outlines](stamped-outlines.md), [replicas that differ](replicas-that-differ.md), [a restored cluster's history](ancestry.md) |
-| Size | [What broke at each size](cluster-sizes.md), [costs that grow](growth.md), [packets](packets.md), [sending to the owner](owner-routing.md), [1,000 machines](thousand-machines.md) |
-| Access | [Keys and TLS](keys-and-tls.md), [the lease on keys](settings-lease.md), [client and commands](integration.md), [the console](console.md), [its history](overview-history.md), [approvals](approvals.md), [their permits](approval-permits.md) |
+| Health and overload | [Unfit nodes](node-health.md), [slow nodes](slow-nodes.md), [starved machines](starved-machines.md), [the time of day](cluster-clock.md), [admission](admission.md), [retries](retries.md), [a bound for everything](bounds.md), [cheap refusals](cheap-refusals.md), [the budget for reads](read-budget.md), [addresses that change](addresses.md), [a node that is cut off](cut-off.md), [work in slices](slices.md), [memory in bytes](memory-in-bytes.md), [memory for each gateway](memory-for-each-gateway.md) |
+| Stored data | [Repair](repair.md), [a cluster's own copy](lineage.md), [backup](backup.md), [recovery](recovery.md), [reserves after it](recovered-reserves.md), [upgrades](feature-levels.md), [the oldest peer](upgrade-floor.md), [a shard's parts](shard-parts.md), [the archive's gate](archive-gate.md), [restoring from it](restoring-the-archive.md), [a trailing archive](trailing-archive.md), [evicting old history](tiering.md), [sealed segments](segments.md), [the disk as their cache](segments-as-a-cache.md), [what commands read](what-commands-read.md), [stamped outlines](stamped-outlines.md), [replicas that differ](replicas-that-differ.md), [a restored cluster's history](ancestry.md) |
+| Size | [What broke at each size](cluster-sizes.md), [costs that grow](growth.md), [packets](packets.md), [sending to the owner](owner-routing.md), [1,000 machines](thousand-machines.md), [many machines and few ledger leaders](fan-in.md) |
+| Access | [Keys and TLS](keys-and-tls.md), [the lease on keys](settings-lease.md), [client and commands](integration.md), [the console](console.md), [its history](overview-history.md), [its numbers with gaps](console-numbers-with-gaps.md), [approvals](approvals.md), [their permits](approval-permits.md) |
 
 ## Speed
 
 | Subject | Entries |
 | --- | --- |
-| Where it stands | [Against the floor](floor.md), [behind the commit](behind-the-commit.md), [separate machines](separate-machines.md), [the figures of 0.7.0](figures-0.7.0.md), [those of 0.5.0 and 0.6.0](figures-0.5.0.md), [those of 0.3.0 and 0.4.0](figures-0.3.0.md), [those of 0.2.2](figures-0.2.2.md), [its CPU](cpu-budget.md), [the baseline](baseline.md), [the closest project](closest-project.md), [the loops on separate machines](loops-on-separate-machines.md), **[where the time goes](where-the-time-goes.md)**, [0.7.0 on separate machines](release-on-separate-machines.md) |
+| Where it stands | [Against the floor](floor.md), [behind the commit](behind-the-commit.md), [separate machines](separate-machines.md), [the figures of 0.7.0](figures-0.7.0.md), [those of 0.5.0 and 0.6.0](figures-0.5.0.md), [those of 0.3.0 and 0.4.0](figures-0.3.0.md), [those of 0.2.2](figures-0.2.2.md), [its CPU](cpu-budget.md), [the baseline](baseline.md), [the closest project](closest-project.md), [the loops on separate machines](loops-on-separate-machines.md), **[the aims of 0.8](speed-0.8.md)**, [the opening on one machine](the-opening.md), **[where the time goes](where-the-time-goes.md)**, [0.7.0 on separate machines](release-on-separate-machines.md) |
 | The first four changes | [The collector](collector.md), [log segments](log-segments.md), [batching](batching.md), [thread hops](thread-hops.md) |
-| The hot path | [Capacity against 0.4.0](capacity.md), [checkouts as views](checkout-views.md), [calls and rounds](calls-and-rounds.md), [the ledger on bytes](ledger-on-bytes.md), [the fronts' CPU](front-cpu.md), [the shard reactors'](shard-reactors.md), [dialling ahead](dialling-ahead.md) |
-| The tail | [Stalls](stalls.md), [open calls](open-calls.md), [callbacks](callbacks.md), [reactors](reactor-count.md), [reactors and shards](reactors-and-shards.md), [the outbox's window](outbox-window.md), [a quiet day](quiet-day.md), [long runs](long-runs.md), [the tick](tick.md), [a sale on small nodes](tail.md), [fronts and the background](fronts-and-background.md) |
+| The hot path | [Capacity against 0.4.0](capacity.md), [checkouts as views](checkout-views.md), [calls and rounds](calls-and-rounds.md), [the ledger on bytes](ledger-on-bytes.md), [the fronts' CPU](front-cpu.md), [the shard reactors'](shard-reactors.md), [dialling ahead](dialling-ahead.md), [a real order's cost to a front](front-costs.md), [and to the shards](shard-cpu.md), [how often a front reads](front-reads.md), [sealing once](sealing-once.md) |
+| The tail | [Stalls](stalls.md), [open calls](open-calls.md), [callbacks](callbacks.md), [reactors](reactor-count.md), [reactors and shards](reactors-and-shards.md), [the outbox's window](outbox-window.md), [a quiet day](quiet-day.md), [long runs](long-runs.md), [the tick](tick.md), [a sale on small nodes](tail.md), [fronts and the background](fronts-and-background.md), [a burst's gateway hop](burst-gateway-hop.md) |
 | The JVM | [Warm-up](warm-up.md), [the rehearsal](rehearsal.md), [inlining](inlining.md), [touching the heap](heap-touch.md) |
 | Storage and HTTP | [Commands in the log](commands-in-the-log.md), [the journal's file](journal-file.md), [the indexes' memory](index-memory.md), [HTTP](http.md), [other calls](other-calls.md), [JSON](json.md), [the index of keys](key-index.md), [short records](short-records.md) |
 

@@ -1,0 +1,18 @@
+# The aims for speed in 0.8
+
+Release 0.7.0 had three gaps. This page marks each aim as met or missed, and the linked entries have the tables from before and after, the methods and each change's own gain.
+
+| Gap | Aim | Verdict | What was measured |
+| --- | --- | --- | --- |
+| Many machines mostly wait | The typical wait is within twice the floor's on 200 machines or more | **Met,** in one run of each | [On 198 machines](fan-in.md#before-and-after-on-300-machines-of-one-core-in-ten-zones) it is below the floor's. On 300, where the floor gave no report, it fell to a sixth |
+| | 24 machines of four cores accept 99.9% of 200,000 a second | **Missed** | [93%, before and after](fan-in.md#24-machines-of-four-cores-at-200000-a-second) |
+| Few machines are busy | A realistic order takes 220 µs, so that six cores accept 99.9% | **Missed** | [The shards](shard-cpu.md) gave about 14 µs, [a long sale's sealing](sealing-once.md) 8 to 20 more, and [the fronts](front-reads.md) 5 to 7 |
+| | `opening.json` passes on 12 cores | **Missed** | [The outage's wait fell,](the-opening.md) but not to 250 ms |
+| The tail | Renewing connections holds no call up | **Met** | [Its test](bugs/renewal-stalls-gateway-calls.md) |
+| | A burst's wait in the gateway's hop is explained | **Met** | It is [the simulated gateway's cold code](burst-gateway-hop.md) |
+
+## What stands in the way
+
+**The misses have one cause, which is the CPU that a checkout takes.** By their own estimates, [the outage](the-opening.md#what-stands-in-the-way) and [the 24 machines](fan-in.md#24-machines-of-four-cores-at-200000-a-second) each need about a fifth less, and six cores need a quarter to a third less.
+
+Both profiles are flat. The one large part that isn't needed by a checkout itself is [the followers' applying](shard-cpu.md#what-stands-in-the-way). Ending that needs another kind of failover, and replicas could then no longer [check each other](replicas-that-differ.md), so we kept it.
