@@ -2,7 +2,7 @@
 
 **Problem.** A realistic order took 290 to 330 µs on three full nodes, and six cores need 220. We reckoned that 120 of those were the fronts', and aimed to take 40 off by removing whole steps.
 
-**Result: missed.** [One change](front-reads.md) takes 5 to 7 µs off a nearly full node, and nothing off one with room. No other step was found that can go.
+**Result: missed.** [One change](front-reads.md) takes 6 to 7 µs off a nearly full node, and 2 to 4 off one that is two thirds busy. No other step was found that can go.
 
 ## Method
 

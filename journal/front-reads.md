@@ -2,7 +2,7 @@
 
 **Problem.** A full reactor misses its ticks, and so gathers larger batches by itself. But a front is never the full one. It went on reading some 25 sockets every 3 ms, while the rest of its node lacked the CPU.
 
-**Choice.** A front reads once for each tick of its shard reactor, and at least every 12 ms (`ReadPace`). A node whose ticks are on time is unchanged, and so is a quiet one, and one with a single core.
+**Choice.** A front reads once for each tick of its shard reactor, and at least every 12 ms (`ReadPace`). Nothing changes while the shard reactor's ticks are under 2 ms late, or on a node with a single core.
 
 The runs are those of [the front's costs](front-costs.md#method), but the options took turns of 0.2 s in a random order, 59 to 145 times each. Figures are µs of a thread for a checkout, against the turns without the option.
 After ± comes twice the standard error. Six turns of a second each had told nothing, since this machine's speed moves by more than these gains.
@@ -37,10 +37,24 @@ Writes and wake-ups remain, and so do the acknowledgements, in part: with the ga
 
 ## The chosen rule by itself
 
-| Rate, and the shard reactor's use of its CPU | The front | The shard reactor |
-| --- | --- | --- |
-| 8,500; 81% | −5.0 ± 1.2, from 70 | −2.3 ± 1.4, from 95 |
+| Run | The front | The shard reactor | Audit |
+| --- | --- | --- | --- |
+| 8,500 a second, with the shard reactor 81% busy | −5.0 ± 1.2, from 70 | −2.3 ± 1.4, from 95 | None |
+| 6,500, and 66% busy, in 16 turns of 6 s | −3.0, from 80 | −0.9, from 102 | Clean |
+| 7,000, and 64% busy, likewise, on a very busy host | −1.7, from 71 | −0.4, from 92 | Clean |
+| One seller in three carts of four, at 8,500 | −0.8 ± 2.7, from 56 | −0.1 ± 3.2 | Clean |
+| Carts of 30 and 50, at 1,400 | −9 ± 18, from 334 | +7 ± 30 | Clean |
 
-In an audited run at 7,000, turns of 9 s added these typical waits, without and then with the rule: 58 and 90 ms while the tools were still cold, and then 48 and 48, 43 and 50, and 33 and 33. The audit was clean.
+The last two ran on that very busy host too, and accepted only 72% and 85% over the whole run. Their figures are for an offered checkout, and **show no gain.** A quiet node has no ticks, and so never runs this code.
+
+**What it adds to the wait is unsettled.** While the shard reactor is behind, each of a checkout's four reads may come up to 9 ms later, though its work would have queued for a part of that. These are the turns' typical added times, in ms.
+
+| Run | Without the rule | With it |
+| --- | --- | --- |
+| 7,000, in turns of 9 s. Its first two met cold tools | 58; 48; 43; 33 | 90; 48; 50; 33 |
+| 6,500, where the host took a tenth of the CPU | 39; 50; 40; 64; 111; 44; 61; 68 | 90; 47; 42; 42; 54; 43; 86; 103 |
+| 7,000, on the very busy host: the mean of eight | 302 | 326 |
+
+The turns differ far more among themselves, but each run's mean is a little higher with the rule. **It wasn't run on three nodes of two cores,** for want of CPUs, so what it adds to their capacity is only reckoned, at 2 to 3%.
 
 **Tests.** `ReadPaceTest`, and `ReactorIoTest`, which counts real reads. The simulation has no sockets, and so doesn't cover it.

@@ -13,10 +13,10 @@ That is how the pool still shrinks after a burst. HTTP/2 connections now also gr
 That alone passed one run and failed the next, on crowded CPUs. Sixteen connections held 1,500 calls with little to spare, and calls that waited were reckoned at 1,000 to a connection, so a renewal's dial passed for all the growth that they needed.
 A client now keeps a twelfth of its streams spare, and reckons by what the server allows. That also replaces a busy connection as soon as the server asks to close it.
 
-The test then passed five times running, with 22 to 40 ms at p99 from the save to the gateway. In one more run, with counters in the client, no call waited for a connection once the pool had grown.
+The test then passed five times running, with 22 to 40 ms at p99 from the save to the gateway. It passed five more on two CPUs beside a full build, with 61 to 117. In one more run, with counters in the client, no call waited for a connection once the pool had grown.
 
 **The other pools.** Webhooks and Stripe's connector use the same client. An HTTP/1.1 connection, the store's included, carries one call, and is replaced by itself. Connections between nodes, and those of the Java client, have no greatest age.
 
-**Cost.** A connection lasts 25 s on average, where it lasted 30. A busy node has about a twelfth more of them, and after a burst the spare ones stay for up to 10 s longer.
+**Cost.** A connection lasts 25 s on average, where it lasted 30. A busy node has about a twelfth more of them, which by the profile costs a checkout about 1 µs. After a burst the spare ones stay for up to 10 s longer.
 
 **Tests.** `MovedServerTest.oneSuccessorRetiresOneConnection`, and `StreamForecastTest` for the spare streams, the server's limit and the shrinking.
