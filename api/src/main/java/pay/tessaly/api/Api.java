@@ -1,19 +1,15 @@
 package pay.tessaly.api;
 
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.gather.ShardSurvey;
 import pay.tessaly.cluster.placement.ArchiveMove;
 import pay.tessaly.cluster.placement.StandbySetting;
 import pay.tessaly.cluster.statemachine.Reactor;
-import pay.tessaly.engine.admission.AdmissionController;
 import pay.tessaly.engine.metrics.Meters;
 import pay.tessaly.engine.secret.Seal;
-import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.http.Handler;
 import pay.tessaly.http.Request;
 
@@ -25,7 +21,7 @@ public final class Api {
     private final String adminKey;
     private final Seal seal;
     private final List<Route> routes;
-    private final Map<String, AdmissionController> admission;
+    private final Admissions admission;
     private final ShardSurvey survey;
     private final List<Wakefulness> wakefulnesses;
     private final List<ReadBudget> budgets;
@@ -43,12 +39,7 @@ public final class Api {
         budgets = node.reactors().stream()
                 .map(each -> new ReadBudget(each.loop(), node.newWorker()))
                 .toList();
-        admission = ShardKinds.ALL.stream()
-                .collect(Collectors.toUnmodifiableMap(
-                        kind -> kind,
-                        _ -> new AdmissionController(
-                                node.reactors().size(),
-                                node.reactors().getFirst().loop().nowMs())));
+        admission = new Admissions(node.reactors().stream().map(Reactor::loop).toList());
     }
 
     public Handler on(Reactor reactor, Meters meters, boolean accessLog) {

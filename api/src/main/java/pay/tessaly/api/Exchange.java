@@ -18,19 +18,16 @@ import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.directory.SettingsReach;
 import pay.tessaly.cluster.gather.ShardSurvey;
 import pay.tessaly.cluster.placement.Placement;
-import pay.tessaly.cluster.placement.ReplicaStatus;
 import pay.tessaly.cluster.placement.SettingsLease;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.cluster.statemachine.Reactor;
-import pay.tessaly.engine.admission.AdmissionController;
 import pay.tessaly.engine.admission.QueueShare;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.engine.json.JsonBuffer;
 import pay.tessaly.engine.recovery.Era;
 import pay.tessaly.engine.secret.Seal;
 import pay.tessaly.engine.shard.Ids;
-import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.engine.trace.SpanContext;
 import pay.tessaly.engine.trace.Traced;
 import pay.tessaly.engine.trace.Tracer;
@@ -53,7 +50,7 @@ public final class Exchange {
     private final Consumer<Response> respond;
     private final Target target;
     private final RequestLog log;
-    private final Map<String, AdmissionController> admission;
+    private final Admissions admission;
     private final ShardSurvey survey;
     private final SettingsReach reach;
     private final ReadBudget budget;
@@ -90,7 +87,7 @@ public final class Exchange {
             Request request,
             Consumer<Response> respond,
             RequestLog log,
-            Map<String, AdmissionController> admission,
+            Admissions admission,
             ShardSurvey survey,
             SettingsReach reach,
             ReadBudget budget,
@@ -252,7 +249,7 @@ public final class Exchange {
         if (approval != null) {
             return true;
         }
-        QueueShare queue = shareAt(shard, startedMs);
+        QueueShare queue = admission.shareAt(shard, route(), reactor.view(), startedMs);
         boolean hasRoom = queue.admits(startedMs);
         if (!hasRoom) {
             refuse(Problem.of(AT_CAPACITY), AT_CAPACITY_RESPONSE);
@@ -261,19 +258,8 @@ public final class Exchange {
         return hasRoom;
     }
 
-    /** Each route has its own, so that no flood of one kind of write shuts another out. */
-    private QueueShare shareAt(Shard shard, long nowMs) {
-        ReplicaStatus own = reactor.view().replicas().get(shard.id());
-        return requireNonNull(admission.get(shard.kind()))
-                .queueOf(
-                        shard.id(),
-                        own != null && own.leading(),
-                        placement().shards(shard.kind()).size(),
-                        nowMs)
-                .share(
-                        route().path(),
-                        route().has(Route.Trait.CHARGES_A_SHOPPER)
-                                || shard.kind().equals(ShardKinds.LEDGER));
+    public Admissions admissions() {
+        return admission;
     }
 
     /** Commits a command and goes on with its result. Any refusal or error is answered from here. */
@@ -298,7 +284,7 @@ public final class Exchange {
         QueueShare queue = newWork;
         if (queue == null && approval == null && shard != Shard.DIRECTORY_ID && route().isOfClients()) {
             long nowMs = reactor.loop().nowMs();
-            queue = shareAt(placement().shard(shard), nowMs);
+            queue = admission.shareAt(placement().shard(shard), route(), reactor.view(), nowMs);
             if (effects == 0 && !queue.admits(nowMs)) {
                 resume(() -> then.accept(AT_CAPACITY));
                 return;

@@ -117,6 +117,7 @@ public final class PaymentRoutes {
         Fields body = exchange.body(ORDER_FIELDS);
         OrderFields asked = OrderFields.read(exchange, body);
         Order plain = asked.order();
+        exchange.admissions().countOrder(plain.legCount());
         List<PaymentMethod> methods = GatewayJson.methods(exchange, body);
         if (!body.has("payment_method") && methods.isEmpty() && plain.needsCard()) {
             throw body.invalid("payment_method", "is missing, and is needed unless funding pays every leg whole");
