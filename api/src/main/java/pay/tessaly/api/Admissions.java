@@ -17,6 +17,7 @@ import pay.tessaly.engine.shard.ShardKinds;
 /** What a node knows about the writes that it has let in. All its reactors share it. */
 public final class Admissions {
     private final Map<String, AdmissionController> byKind;
+    private final RecentIds orders = new RecentIds();
 
     Admissions(List<Loop> loops) {
         var turns = new TurnLengths(loops);
@@ -40,9 +41,15 @@ public final class Admissions {
                         route.has(Route.Trait.CHARGES_A_SHOPPER) || shard.kind().equals(ShardKinds.LEDGER));
     }
 
-    /** See {@link AdmissionController#countOrder}. */
-    public void countOrder(int legs) {
+    /** For each order that is let in. */
+    public void countOrder(String id, int legs) {
         of(ShardKinds.CHECKOUT).countOrder(legs);
+        orders.add(id);
+    }
+
+    /** Whether this node may lately have let an order with this id in. */
+    public boolean mayKnowOrder(String id) {
+        return orders.mayHave(id);
     }
 
     private AdmissionController of(String kind) {

@@ -241,21 +241,18 @@ public final class Exchange {
         }
     }
 
-    /**
-     * For new work, before any effort is spent on it. If the cluster has no time for it, this answers 429 and returns false.
-     * It throws nothing, since under overload most requests end here.
-     */
+    /** For new work, before any effort is spent on it. If the cluster has no time for it, the caller must send no command. */
     public boolean admitAt(Shard shard) {
         if (approval != null) {
             return true;
         }
-        QueueShare queue = admission.shareAt(shard, route(), reactor.view(), startedMs);
-        boolean hasRoom = queue.admits(startedMs);
-        if (!hasRoom) {
-            refuse(Problem.of(AT_CAPACITY), AT_CAPACITY_RESPONSE);
-        }
-        newWork = queue;
-        return hasRoom;
+        newWork = admission.shareAt(shard, route(), reactor.view(), startedMs);
+        return newWork.admits(startedMs);
+    }
+
+    /** Answers 429. It throws nothing, since under overload most requests end here. */
+    public void refuseAtCapacity() {
+        refuse(Problem.of(AT_CAPACITY), AT_CAPACITY_RESPONSE);
     }
 
     public Admissions admissions() {

@@ -3,6 +3,7 @@ package pay.tessaly.api.payments;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import pay.tessaly.api.Allowance;
 import pay.tessaly.api.AttemptsJson;
 import pay.tessaly.api.CardCheck;
@@ -111,13 +112,15 @@ public final class PaymentRoutes {
 
     private static void submit(Exchange exchange, ResentPayments resent) {
         SagaCall<Checkout> call = checkout(exchange);
-        if (!call.admit()) {
+        String id = exchange.target().segment(3);
+        boolean hasRoom = call.hasRoom();
+        if (!hasRoom && !exchange.admissions().mayKnowOrder(id)) {
+            exchange.refuseAtCapacity();
             return;
         }
         Fields body = exchange.body(ORDER_FIELDS);
         OrderFields asked = OrderFields.read(exchange, body);
         Order plain = asked.order();
-        exchange.admissions().countOrder(plain.legCount());
         List<PaymentMethod> methods = GatewayJson.methods(exchange, body);
         if (!body.has("payment_method") && methods.isEmpty() && plain.needsCard()) {
             throw body.invalid("payment_method", "is missing, and is needed unless funding pays every leg whole");
@@ -134,10 +137,16 @@ public final class PaymentRoutes {
         if (exchange.key().limits().hasMaxAmounts()) {
             exchange.key().limits().require(order.currency(), order.grossTotal());
         }
+        Predicate<Checkout> isSame = saved -> saved.order().meansSameAs(order);
+        if (!hasRoom) {
+            call.showIfSaved(isSame);
+            return;
+        }
+        exchange.admissions().countOrder(id, order.legCount());
         CardCheck cards = new CardCheck(exchange);
         Runnable rules = () -> {
             Valid.requireInUse("currency", asked.currency());
-            cards.text("id", exchange.target().segment(3));
+            cards.text("id", id);
             cards.text("shopper", asked.shopper());
             cards.token("payment_method", asked.paymentMethod());
             methods.forEach(method -> cards.token("a token of " + GatewayJson.METHODS, method.token()));
@@ -148,8 +157,7 @@ public final class PaymentRoutes {
                 cards.newlyChecked("return_url", allowed.returnUrl());
             }
         };
-        var submit = new CheckoutCommand.Submit(
-                exchange.target().segment(3), order, originOfOrder(exchange, methods), false);
+        var submit = new CheckoutCommand.Submit(id, order, originOfOrder(exchange, methods), false);
         cards.sellers(
                 asked.sellers(),
                 ofSellers -> call.checkIfNew(
@@ -157,7 +165,7 @@ public final class PaymentRoutes {
                             rules.run();
                             ofSellers.run();
                         },
-                        saved -> saved.order().meansSameAs(order),
+                        isSame,
                         () -> call.write(submit, resent)));
     }
 

@@ -27,6 +27,7 @@ import pay.tessaly.money.checkout.CheckoutCommand;
 import pay.tessaly.money.saga.Command;
 import pay.tessaly.money.saga.Saga;
 import pay.tessaly.money.saga.Transfer;
+import pay.tessaly.money.saga.Verdict;
 
 /** A request about one saga. It answers with the saga, after the wait that the request asks for. */
 final class SagaCall<S extends Saga> {
@@ -117,9 +118,38 @@ final class SagaCall<S extends Saga> {
         return beforeAuthorized != null && !Query.Until.AUTHORIZED.test(saga) ? beforeAuthorized : until;
     }
 
-    /** See {@link Exchange#admitAt}. */
+    /** If the cluster has no time for new work, this answers 429 and returns false. */
     boolean admit() {
+        boolean hasRoom = hasRoom();
+        if (!hasRoom) {
+            exchange.refuseAtCapacity();
+        }
+        return hasRoom;
+    }
+
+    /** See {@link Exchange#admitAt}. */
+    boolean hasRoom() {
         return exchange.admitAt(shard);
+    }
+
+    /** For a write that there is no room for. A repeat needs none, since a read can answer it. */
+    void showIfSaved(Predicate<S> isSame) {
+        exchange.reactor()
+                .router()
+                .read(
+                        shard.id(),
+                        new Query.Find(key, Query.Until.NOW, 0),
+                        0,
+                        answer -> exchange.run(() -> {
+                            Decoder saved = answer instanceof Answer.Ok ok ? ok.body() : null;
+                            if (saved != null
+                                    && saved.choice(Verdict.ALL) == Verdict.OK
+                                    && isSame.test(reader.apply(key, saved.fork()))) {
+                                onSaga(saved);
+                            } else {
+                                exchange.refuseAtCapacity();
+                            }
+                        }));
     }
 
     /** See {@link RulesForNew}. */

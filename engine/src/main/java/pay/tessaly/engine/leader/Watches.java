@@ -3,7 +3,6 @@ package pay.tessaly.engine.leader;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -81,15 +80,15 @@ final class Watches {
         byKey.values().removeIf(watches -> release(watches, watch -> nowMs >= watch.deadlineMs));
     }
 
-    /** Returns whether none is left. */
+    /** Returns whether none is left. Thousands may wait for one saga, so it is looked up once for all. */
     private boolean release(List<Watch> watches, Predicate<Watch> due) {
-        for (Iterator<Watch> each = watches.iterator(); each.hasNext(); ) {
-            Watch watch = each.next();
-            if (due.test(watch)) {
-                each.remove();
-                count--;
-                show(watch.key, sagas.shown(requireNonNull(sagas.find(watch.key))), watch.reply);
-            }
+        List<Watch> released = new ArrayList<>();
+        watches.removeIf(watch -> due.test(watch) && released.add(watch));
+        if (!released.isEmpty()) {
+            count -= released.size();
+            String key = released.getFirst().key;
+            Reply saga = sagas.shown(requireNonNull(sagas.find(key)));
+            released.forEach(watch -> show(key, saga, watch.reply));
         }
         return watches.isEmpty();
     }

@@ -22,17 +22,46 @@ class OpenAnswersTest {
     }
 
     @Test
-    @ExpectedToFail(value = "repeat-gets-429", withExceptions = AssertionError.class)
     void theRepeatOfASavedOrderGetsThroughAnOverload() {
         ApiWorld api = new ApiWorld();
         api.takes(ORDER);
-        api.world.machines().forEach(machine -> machine.delayLogWrites(300));
 
+        assertThat(answersInOverload(api, "n0", ORDER)).isSubsetOf(200, 202);
+    }
+
+    @Test
+    void aRepeatThatOvertakesItsOrdersCommitIsRefusedInAnOverload() {
+        assertThat(answersInOverload(new ApiWorld(), "n0", ORDER)).contains(429).isSubsetOf(200, 202, 429);
+    }
+
+    @Test
+    void anotherOrderUnderASavedIdIsNeverShownAsSavedInAnOverload() {
+        ApiWorld api = new ApiWorld();
+        api.takes(ORDER);
+
+        assertThat(answersInOverload(api, "n0", ApiWorld.order("c", 8, "'payment_method':'t'")))
+                .containsOnly(409, 429);
+    }
+
+    @Test
+    @ExpectedToFail(value = "repeat-gets-429", withExceptions = AssertionError.class)
+    void aRepeatGetsThroughAnOverloadAtAnotherNodeToo() {
+        ApiWorld api = new ApiWorld();
+        api.takes(ORDER);
+        api.world.machines().forEach(machine -> machine.delayLogWrites(300));
+        for (int i = 0; i < 5000; i++) {
+            api.send(Client.ADMIN_KEY, api.world.machine("n1"), ApiWorld.order("o" + i, 9, "'payment_method':'t'"));
+        }
+
+        assertThat(api.call(api.world.machine("n1"), ORDER).status()).isNotEqualTo(429);
+    }
+
+    private static List<Integer> answersInOverload(ApiWorld api, String node, String call) {
+        api.world.machines().forEach(machine -> machine.delayLogWrites(300));
         List<List<Reply>> repeats = IntStream.range(0, 20_000)
-                .mapToObj(_ -> api.send(Client.ADMIN_KEY, api.world.machine("n0"), ORDER))
+                .mapToObj(_ -> api.send(Client.ADMIN_KEY, api.world.machine(node), call))
                 .toList();
-        assertThat(repeats.stream().map(each -> api.await(each).status()).distinct())
-                .doesNotContain(429);
+        return repeats.stream().map(each -> api.await(each).status()).distinct().toList();
     }
 
     @Test
