@@ -30,8 +30,11 @@ class OpenAnswersTest {
     }
 
     @Test
-    void aRepeatThatOvertakesItsOrdersCommitIsRefusedInAnOverload() {
-        assertThat(answersInOverload(new ApiWorld(), "n0", ORDER)).contains(429).isSubsetOf(200, 202, 429);
+    void theRepeatOfAnOrderThatItsLeaderRefusedIsNeverShownAsSaved() {
+        ApiWorld api = new ApiWorld();
+        api.takes("POST /v1/intake/checkouts/pause");
+
+        assertThat(answersInOverload(api, "n0", ORDER)).containsOnly(429, 503);
     }
 
     @Test
