@@ -6,7 +6,7 @@
 
 **Cause.** The node refuses before it asks the shard's leader, who alone knows a repeat.
 
-**Fix.** A node keeps fingerprints of the last 200,000 orders that it has let in (`RecentIds`, at most 4 MiB). If it has no room for an order that it may know, it reads the checkout, and answers with it if it is the same order.
+**Fix.** A node keeps fingerprints of the orders that it has let in during the last half minute, up to 200,000 (`RecentIds`, at most 4 MiB). If it has no room for an order that it may know, it reads the checkout, and answers with it if it is the same order.
 That commits nothing, so a flood of repeats costs what a flood of reads does. A client that sends each order to its owner repeats it at that node.
 
 **Cost.** Each accepted order writes one word of that table, and each refusal reads one. We didn't measure that alone.

@@ -42,9 +42,9 @@ public final class Admissions {
     }
 
     /** For each order that is let in. */
-    public void countOrder(String id, int legs) {
+    public void countOrder(String id, int legs, long nowMs) {
         of(ShardKinds.CHECKOUT).countOrder(legs);
-        orders.add(id);
+        orders.add(id, nowMs);
     }
 
     /** Whether this node may lately have let an order with this id in. */

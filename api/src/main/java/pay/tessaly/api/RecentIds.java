@@ -5,7 +5,8 @@ import pay.tessaly.base.HashSlice;
 
 /**
  * The ids that a node has lately let in, as short fingerprints. It may name one that it never had, so it only tells where to look.
- * Each bucket keeps its last four, so nearly all of the last 200,000 ids are there. Any thread may use it.
+ * Each bucket keeps its last four, and their number follows the busiest half minute. So it has nearly all ids of the last half minute,
+ * up to 200,000. Any thread may use it.
  */
 final class RecentIds {
     private static final int FIRST_BUCKETS = 256;
@@ -13,13 +14,19 @@ final class RecentIds {
     /** They take 4 MiB. */
     private static final int MOST_BUCKETS = 1 << 19;
 
+    private static final long KEEP_MS = 30_000;
     private static final int PRINT_BITS = 16;
     private static final long PRINT_MASK = (1L << PRINT_BITS) - 1;
 
     private long[] buckets = new long[FIRST_BUCKETS];
     private long added;
+    private long countEndsMs = Long.MIN_VALUE;
 
-    synchronized void add(String id) {
+    synchronized void add(String id, long nowMs) {
+        if (nowMs >= countEndsMs) {
+            countEndsMs = nowMs + KEEP_MS;
+            added = 0;
+        }
         if (++added > buckets.length / 4 && buckets.length < MOST_BUCKETS) {
             grow();
         }

@@ -11,7 +11,7 @@ class RecentIdsTest {
     @ValueSource(ints = {10, 5000, 200_000, 3_000_000})
     void knowsNearlyAllOfTheLatestAndNextToNoOthers(int count) {
         RecentIds ids = new RecentIds();
-        IntStream.range(0, count).forEach(number -> ids.add("order-" + number));
+        IntStream.range(0, count).forEach(number -> ids.add("order-" + number, number / 8));
         int latest = Math.min(count, 200_000);
 
         assertThat(known(ids, count - latest, count)).isGreaterThanOrEqualTo(Math.round(0.999 * latest));
