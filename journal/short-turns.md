@@ -1,5 +1,7 @@
 # Short turns in overload
 
+**Not kept.** Three designs were built, and none showed a gain on real nodes that outweighed its losses. Both aims are missed.
+
 **Problem.** At twice its capacity, a cluster saved an order in about 200 ms, and yet added 1 to 3 s to it. The aims were 500 ms at p99 for those accepted, with 90% of the capacity still finished, for any size of cart.
 
 The load generator now also times a checkout from the attempt that was accepted (*once taken*). From the first click, no rule can meet that aim. A refused client pauses for 1 to 3 s, and at twice the capacity two in five of the accepted are on their second attempt.
@@ -28,11 +30,11 @@ Long turns are also what lets a node carry more, since each has a fixed cost. So
 | A room of 40 to 100 ms | On slow nodes, 329 / 770 ms at p50 / p99 beside 955 / 2,410, for 8% fewer sales. Dropped by reasoning: a save that waits for an archive or a far replica would look like a queue |
 | One pace for the node, set by its own turns (5560c0231) | See the next table. It starved the slowest node's shard, from 1,850 orders a second to 450. A cold cluster fell to 1,200 a second, and needed half a minute to reach 4,000 |
 | The same in each queue, which then counts only on its measured pace (31802984a) | On slow nodes, 749 / 1,169 ms beside 2,263 / 4,415, but **a quarter fewer sales** |
-| **Short turns only above the pace that any node has, which goes by the size of its carts** | Kept |
+| Short turns only above the pace that any node has, which goes by the size of its carts (the commit "Hold a deeply overloaded node to short turns, and weigh its orders") | It met both aims at twice the capacity in a model, and gained nothing on real nodes: see below |
 
 *Slow nodes* ran without the optimizing compiler and without inlining, so that five CPUs could offer twice their capacity. They are about four times slower than real ones, and this machine's speed moved by a third between runs.
 
-The third design took turns in one run of real nodes:
+The design with one pace for the node took turns in one run of real nodes:
 
 | Aim for a turn, ms | None | 30 | 20 | 14 | 10 | 7 |
 | --- | --- | --- | --- | --- | --- | --- |
@@ -40,7 +42,7 @@ The third design took turns in one run of real nodes:
 | Once taken, p50, ms | 1,017 | 857 | 718 | 774 | 419 | 137 |
 | p99 | 2,779 | 1,967 | 1,681 | 1,470 | 750 | 721 |
 
-## The rule
+## The last design
 
 - A timer on each loop measures its turns, only while the node is overloaded (`TurnLengths`). That owes nothing to distance or disks.
 - Once as much is refused as saved, a queue's pace falls by up to 15% or rises by up to 25%, until a turn holds about 60 checkouts of four legs, or lasts 12 ms. We estimate a turn's fixed cost at six checkouts.
@@ -59,7 +61,18 @@ This is `LoopModel`, which has one loop with a fixed cost of 1 ms a turn. These 
 
 ## Measured
 
-MEASURED
+Three one-core nodes got real orders at 26,000 a second, which is about twice their capacity. Each build ran once, on a host that withheld about an eighth of the CPUs' time just before. Both audits were clean.
+
+| From the 10th to the 28th second of it | Without the last design | With it |
+| --- | --- | --- |
+| Completed a second | 8,724 | 7,978 |
+| Once taken, p50 / p99, ms | 755 / 1,307 | 786 / 1,575 |
+| From the first click | 1,907 / 3,992 | 1,938 / 4,182 |
+| Refused, from 5 s after the load fell | None | None |
+
+One pair proves no loss, but a change needs its gain, so it was taken out whole. Its weighing of carts wasn't compared on real nodes, and is the part most worth another try.
+
+With it, slow nodes collapsed under carts of 50 legs at 900 and then 2,250 a second. They completed 101 and 45 a second, and the audit found 2,568 payments late. The tools were saturated too, and the build without it wasn't run. Five times the capacity wasn't measured on real nodes.
 
 ## Wrong guesses
 

@@ -8,12 +8,7 @@
 
 **Fix.** These three also get a `TurnShare`: half as long as the rest of the turn took, up to 32 ms. Other jobs don't, since a dozen take-overs on one loop would then make a turn of 400 ms.
 
-| Three one-core nodes at about twice their capacity, one run each | Before | After |
-| --- | --- | --- |
-| A read's p99 | Over 1% failed for 45 s | 0.4 to 0.9 s |
-| From the authorization to the captures, mean, on nodes that are four times slower | 4 to 13 s in one run, and 0.2 in another | See [the runs](../short-turns.md#measured) |
-
-The two runs of the first row had different orders and compilers. The answers' queue was found by reading, and we didn't measure it alone.
+Before, over 1% of reads failed for 45 s in one run at about twice the capacity. In the runs after it, a read's p99 was 0.4 to 0.9 s, with other orders and the optimizing compiler. The other two queues weren't measured alone, and calls can still wait for seconds if the lease stays away.
 
 **Cost.** While such a queue is behind, a turn may be 32 ms longer for each leader of the loop.
 

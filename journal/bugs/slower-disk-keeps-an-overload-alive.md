@@ -1,11 +1,11 @@
 # slower-disk-keeps-an-overload-alive
 
-**Found by** a model-written test of admission in virtual time. It hasn't been shown on real processes.
+**Found by** a model-written test of admission in virtual time. It hasn't been shown on real processes. It is **open**.
 
 **How it showed.** A node's saves came to take 80 to 160 ms just as an overload began. Once the load had fallen to four fifths of its capacity, it went on refusing three orders in four, with its loop idle.
 
 **Cause.** In overload, a queue learned that saves are slower only while its pace was under its average of the last half minute. A young node's average is low, and so is any node's after a long overload. The room then stayed too small for the disk, and the refusals kept the overload alive.
 
-**Fix.** It also learns while the node's [measured turns](../short-turns.md) show time to spare.
+**Tried.** In the model it ends if a queue also learns while the node's measured turns show time to spare. That went out with [the design that measured them](../short-turns.md).
 
-**Test.** The last case of `FullLoopTest.refusalsEndOnceTheRefusedHaveTriedAgain`.
+**Test.** `FullLoopTest.refusalsEndThoughTheDiskHasSlowed` is expected to fail.

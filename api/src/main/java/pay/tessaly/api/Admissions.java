@@ -11,7 +11,6 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.engine.admission.AdmissionController;
 import pay.tessaly.engine.admission.QueueShare;
-import pay.tessaly.engine.admission.TurnLengths;
 import pay.tessaly.engine.shard.ShardKinds;
 
 /** What a node knows about the writes that it has let in. All its reactors share it. */
@@ -20,11 +19,9 @@ public final class Admissions {
     private final RecentIds orders = new RecentIds();
 
     Admissions(List<Loop> loops) {
-        var turns = new TurnLengths(loops);
         long nowMs = loops.getFirst().nowMs();
         byKind = ShardKinds.ALL.stream()
-                .collect(Collectors.toUnmodifiableMap(
-                        kind -> kind, _ -> new AdmissionController(loops.size(), turns::slowestMs, nowMs)));
+                .collect(Collectors.toUnmodifiableMap(kind -> kind, _ -> new AdmissionController(loops.size(), nowMs)));
     }
 
     /** Each route has its own, so that no flood of one kind of write shuts another out. */
@@ -42,8 +39,7 @@ public final class Admissions {
     }
 
     /** For each order that is let in. */
-    public void countOrder(String id, int legs, long nowMs) {
-        of(ShardKinds.CHECKOUT).countOrder(legs);
+    public void noteOrder(String id, long nowMs) {
         orders.add(id, nowMs);
     }
 

@@ -142,7 +142,7 @@ public final class PaymentRoutes {
             call.showIfSaved(isSame);
             return;
         }
-        exchange.admissions().countOrder(id, order.legCount(), exchange.reactor().loop().recentMs());
+        exchange.admissions().noteOrder(id, exchange.reactor().loop().recentMs());
         CardCheck cards = new CardCheck(exchange);
         Runnable rules = () -> {
             Valid.requireInUse("currency", asked.currency());

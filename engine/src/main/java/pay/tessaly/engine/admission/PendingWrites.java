@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.function.LongToDoubleFunction;
 
 /**
  * The new work that one node has sent to one shard, and that isn't saved yet. All the node's reactors share it.
@@ -21,9 +20,6 @@ import java.util.function.LongToDoubleFunction;
  *
  * <p>A queue that stays half empty while nothing is refused shows <em>slack</em>. That ends an overload, and earns patience as fast
  * as it passes. Otherwise each later stall or burst would bring enough refusals to keep a cluster overloaded that has time to spare.
- *
- * <p>A save is only a fifth of a checkout's wait. The whole is some 22 turns of the nodes' loops, and a full loop's turns grow until
- * the room stops them. So once as much is refused as saved, the pace also falls or rises until this node's turns are short.
  */
 public final class PendingWrites {
     /** The wait that overload is held to. */
@@ -37,18 +33,6 @@ public final class PendingWrites {
 
     /** Two thirds of a checkout's cost come a second after it is saved, so under overload a surge is felt too late. */
     private static final double MAX_RISE = 1.25;
-
-    /** The most that long turns take off the pace. It is about what short ones cost, so one step brings a full loop near its aim. */
-    private static final double MAX_FALL = 0.15;
-
-    /** Below this strain a node has time to spare, so whatever its writes wait for is no fault of their number. */
-    private static final double BUSY = 0.2;
-
-    /** Beyond this strain, a gap in the requests may be only the node's own turn. */
-    private static final double SILENT = 4;
-
-    /** A pace that was measured across a stall is less than the shard can save, so for a while more is let in. */
-    private static final double SILENCE_THAT_DOUBLES_MS = 500;
 
     /** Overload is over once less than this share is refused. */
     private static final double OVERLOAD_SHARE = 0.05;
@@ -70,11 +54,10 @@ public final class PendingWrites {
     private static final long PACE_WINDOW_MS = 3000;
     private static final long NEVER = Long.MAX_VALUE;
 
-    private final LongToDoubleFunction strainAt;
+    private final double minPacePerS;
     private final DecayingRate saves = new DecayingRate(PACE_WINDOW_MS);
     private final DecayingRate usual = new DecayingRate(30_000);
     private final DecayingRate refused = new DecayingRate(1000);
-    private final DecayingRate refusedLately = new DecayingRate(PACE_WINDOW_MS);
     private final Map<String, QueueShare> sharesByKind = new ConcurrentHashMap<>();
     private final List<QueueShare> shares = new CopyOnWriteArrayList<>();
     private volatile double expectedPerS;
@@ -82,9 +65,6 @@ public final class PendingWrites {
     private double riseTokens;
     private long updatedMs;
     private long electedMs = Long.MIN_VALUE;
-
-    /** Zero unless it is overloaded. */
-    private double strain;
 
     /** The quickest recent save. */
     private double baselineMs = UNKNOWN_BASELINE_MS;
@@ -102,9 +82,8 @@ public final class PendingWrites {
 
     private double longestSilenceMs = STALL_MS;
 
-    /** @param strainAt gives the length of the node's turns at this time, over what they should be */
-    PendingWrites(LongToDoubleFunction strainAt, long nowMs) {
-        this.strainAt = strainAt;
+    PendingWrites(double minPacePerS, long nowMs) {
+        this.minPacePerS = minPacePerS;
         updatedMs = nowMs;
         pressedMs = nowMs;
         progressMs = nowMs;
@@ -122,7 +101,7 @@ public final class PendingWrites {
                 });
     }
 
-    /** A pace that it may count on, whatever its own past. */
+    /** A pace that it may count on, whatever its own past. See {@link OwnerRouting}. */
     void expect(double perS) {
         expectedPerS = perS;
     }
@@ -147,7 +126,6 @@ public final class PendingWrites {
         }
         if (excessMs >= allowedExcessMs() || (isOverloaded() && (full || riseTokens < 1))) {
             refused.add(1);
-            refusedLately.add(1);
             pressedMs = updatedMs;
             patienceMs = Math.max(0, patienceMs - REFUSAL_COST * 1000 / pacePerS());
             return false;
@@ -188,7 +166,7 @@ public final class PendingWrites {
         saves.add(1);
         electedMs = updatedMs;
         baselineMs = Math.max(baselineMs, UNKNOWN_BASELINE_MS);
-        endOverload();
+        refused.set(0);
         patienceMs = STALL_MS;
         longestSilenceMs = STALL_MS;
         fullSinceMs = NEVER;
@@ -200,34 +178,17 @@ public final class PendingWrites {
             updatedMs = nowMs;
             saves.pass(elapsedMs);
             refused.pass(elapsedMs);
-            refusedLately.pass(elapsedMs);
-            strain = isOverloaded() ? strainAt.applyAsDouble(nowMs) : 0;
-            riseTokens = Math.min(room(), riseTokens + allowedPerS() * elapsedMs / 1000);
+            riseTokens = Math.min(room(), riseTokens + MAX_RISE * pacePerS() * elapsedMs / 1000);
             usual.pass(elapsedMs);
             updatePatience(elapsedMs);
             noteSlack(elapsedMs);
             longestSilenceMs = Math.clamp(
                     Math.max(longestSilenceMs - PATIENCE_FALL * elapsedMs, (double) (nowMs - progressMs)), 0, STALL_MS);
-            // Under overload no save is quick.
-            // But if the node has time to spare, or refusing only lowers the pace, the delay isn't a queue.
-            if (strain <= BUSY || saves.perS() < (1 - OVERLOAD_SHARE) * usual.perS()) {
+            // Under overload no save is quick. But if refusing only lowers the pace, the delay wasn't a queue.
+            if (!isOverloaded() || saves.perS() < (1 - OVERLOAD_SHARE) * usual.perS()) {
                 baselineMs = Math.min(MAX_BASELINE_MS, baselineMs + BASELINE_RISE * elapsedMs);
             }
         }
-    }
-
-    private double allowedPerS() {
-        double excess = depth() * strain;
-        double rise = excess > 0 ? Math.min(MAX_RISE, 1 - MAX_FALL + MAX_FALL / excess) : MAX_RISE;
-        return rise * pacePerS() * (1 + longestSilenceMs / SILENCE_THAT_DOUBLES_MS);
-    }
-
-    /**
-     * It is 0 until half as much has lately been refused as saved, and 1 from as much. Short turns refuse less than that by themselves, so they
-     * don't keep an overload alive.
-     */
-    private double depth() {
-        return Math.clamp(2 * Math.min(refused.perS(), refusedLately.perS()) / Math.max(1, saves.perS()) - 1, 0, 1);
     }
 
     private double allowedExcessMs() {
@@ -243,10 +204,10 @@ public final class PendingWrites {
     }
 
     private void noteSlack(long elapsedMs) {
-        if (waiting > room() / 2 || strain > SILENT) {
+        if (waiting > room() / 2) {
             pressedMs = updatedMs;
         } else if (updatedMs - pressedMs >= TARGET_DELAY_MS) {
-            endOverload();
+            refused.set(0);
             patienceMs = Math.min(STALL_MS, patienceMs + elapsedMs);
         }
     }
@@ -264,18 +225,12 @@ public final class PendingWrites {
         }
     }
 
-    private void endOverload() {
-        refused.set(0);
-        refusedLately.set(0);
-        strain = 0;
-    }
-
     private boolean isOverloaded() {
         return refused.perS() > OVERLOAD_SHARE * pacePerS();
     }
 
     private double pacePerS() {
-        return Math.max(expectedPerS, saves.perS());
+        return Math.max(Math.max(minPacePerS, expectedPerS), saves.perS());
     }
 
     /**

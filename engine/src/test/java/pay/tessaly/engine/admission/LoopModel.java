@@ -29,24 +29,22 @@ final class LoopModel implements Loop {
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingDouble(Task::atUs).thenComparingLong(Task::number));
     private final Random random = new Random(1);
-    private final AdmissionController admission =
-            new AdmissionController(1, new TurnLengths(List.of(this))::slowestMs, 0);
+    private final AdmissionController admission = new AdmissionController(1, 0);
     private final List<Double> addedMs = new ArrayList<>();
     private final double turnUs;
     private final double saveUs;
     private final double laterUs;
-    private final int legs;
     private double diskUs;
     private double nowUs;
     private double nextPauseUs;
     private long scheduled;
     private long refused;
 
-    LoopModel(double turnUs, double slowness, int legs) {
-        this.legs = legs;
+    /** @param laterUs what a checkout costs once the gateway has answered */
+    LoopModel(double turnUs, double saveUs, double laterUs) {
         this.turnUs = turnUs;
-        saveUs = slowness * (56 + legs);
-        laterUs = slowness * 30 * legs;
+        this.saveUs = saveUs;
+        this.laterUs = laterUs;
     }
 
     /** With turns of 20 ms, at which a save takes about a tenth of a second. */
@@ -112,7 +110,6 @@ final class LoopModel implements Loop {
             }
             return;
         }
-        admission.countOrder(legs);
         queue.sent();
         long takenMs = nowMs();
         Runnable saved = () -> {

@@ -5,11 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 
 class QueueShareTest {
-    private final PendingWrites queue = new PendingWrites(_ -> 0, 0);
-
-    QueueShareTest() {
-        queue.expect(1000);
-    }
+    private final PendingWrites queue = new PendingWrites(1000, 0);
 
     private int fill(String kind, boolean waitsStallsOut) {
         QueueShare share = queue.share(kind, waitsStallsOut);
