@@ -8,11 +8,14 @@ Release 0.7.0 had three gaps. This page marks each aim as met or missed, and the
 | | 24 machines of four cores accept 99.9% of 200,000 a second | **Missed** | [93%, before and after](fan-in.md#24-machines-of-four-cores-at-200000-a-second) |
 | Few machines are busy | A realistic order takes 220 µs, so that six cores accept 99.9% | **Missed** | [The shards](shard-cpu.md) gave about 14 µs, [a long sale's sealing](sealing-once.md) 8 to 20 more, and [the fronts](front-reads.md) 5 to 7 |
 | | `opening.json` passes on 12 cores | **Missed** | [The outage's wait fell,](the-opening.md) but not to 250 ms |
-| The tail | Renewing connections holds no call up | **Met** | [Its test](bugs/renewal-stalls-gateway-calls.md) |
+| The tail | At twice the capacity, accepted checkouts add 500 ms at p99 | **Missed** | [1,307 ms from the accepted attempt,](short-turns.md#measured) and three designs gained nothing |
+| | Renewing connections holds no call up | **Met** | [Its test](bugs/renewal-stalls-gateway-calls.md) |
 | | A burst's wait in the gateway's hop is explained | **Met** | It is [the simulated gateway's cold code](burst-gateway-hop.md) |
 
 ## What stands in the way
 
-**The misses have one cause, which is the CPU that a checkout takes.** By their own estimates, [the outage](the-opening.md#what-stands-in-the-way) and [the 24 machines](fan-in.md#24-machines-of-four-cores-at-200000-a-second) each need about a fifth less, and six cores need a quarter to a third less.
+**Most misses have one cause, which is the CPU that a checkout takes.** By their own estimates, [the outage](the-opening.md#what-stands-in-the-way) and [the 24 machines](fan-in.md#24-machines-of-four-cores-at-200000-a-second) each need about a fifth less, and six cores need a quarter to a third less.
 
 Both profiles are flat. The one large part that isn't needed by a checkout itself is [the followers' applying](shard-cpu.md#what-stands-in-the-way). Ending that needs another kind of failover, and replicas could then no longer [check each other](replicas-that-differ.md), so we kept it.
+
+In overload, [a shorter wait costs sales](short-turns.md#what-stands-in-the-way), and only the slowest node sheds load for the ledger shard that every checkout waits for.
