@@ -27,7 +27,7 @@ code of its day. [The manual](../docs/README.md) describes the present, and [Arc
 
 | Subject | Entries |
 | --- | --- |
-| Where it stands | [Against the floor](floor.md), [behind the commit](behind-the-commit.md), [separate machines](separate-machines.md), [the figures of 0.7.0](figures-0.7.0.md), [those of 0.5.0 and 0.6.0](figures-0.5.0.md), [those of 0.3.0 and 0.4.0](figures-0.3.0.md), [those of 0.2.2](figures-0.2.2.md), [its CPU](cpu-budget.md), [the baseline](baseline.md), [the closest project](closest-project.md), [the loops on separate machines](loops-on-separate-machines.md), **[the aims of 0.8](speed-0.8.md)**, [the opening on one machine](the-opening.md), **[where the time goes](where-the-time-goes.md)**, [0.7.0 on separate machines](release-on-separate-machines.md) |
+| Where it stands | [Against the floor](floor.md), [behind the commit](behind-the-commit.md), [separate machines](separate-machines.md), [the figures of 0.8.0](figures-0.8.0.md), [those of 0.7.0](figures-0.7.0.md), [those of 0.5.0 and 0.6.0](figures-0.5.0.md), [those of 0.3.0 and 0.4.0](figures-0.3.0.md), [those of 0.2.2](figures-0.2.2.md), [its CPU](cpu-budget.md), [the baseline](baseline.md), [the closest project](closest-project.md), [the loops on separate machines](loops-on-separate-machines.md), **[the aims of 0.8](speed-0.8.md)**, [the opening on one machine](the-opening.md), **[where the time goes](where-the-time-goes.md)**, [0.7.0 on separate machines](release-on-separate-machines.md) |
 | The first four changes | [The collector](collector.md), [log segments](log-segments.md), [batching](batching.md), [thread hops](thread-hops.md) |
 | The hot path | [Capacity against 0.4.0](capacity.md), [checkouts as views](checkout-views.md), [calls and rounds](calls-and-rounds.md), [the ledger on bytes](ledger-on-bytes.md), [the fronts' CPU](front-cpu.md), [the shard reactors'](shard-reactors.md), [dialling ahead](dialling-ahead.md), [a real order's cost to a front](front-costs.md), [and to the shards](shard-cpu.md), [how often a front reads](front-reads.md), [sealing once](sealing-once.md) |
 | The tail | [Stalls](stalls.md), [open calls](open-calls.md), [callbacks](callbacks.md), [reactors](reactor-count.md), [reactors and shards](reactors-and-shards.md), [the outbox's window](outbox-window.md), [a quiet day](quiet-day.md), [long runs](long-runs.md), [the tick](tick.md), [a sale on small nodes](tail.md), [fronts and the background](fronts-and-background.md), [a burst's gateway hop](burst-gateway-hop.md), [short turns in overload](short-turns.md) |
