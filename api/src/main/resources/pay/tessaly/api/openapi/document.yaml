@@ -103,7 +103,7 @@ components:
     # A number, because generators give an integer at most 64 bits.
     Total: {type: number, multipleOf: 1, description: 'Whole minor units, exact. It may pass 2^63.'}
     Count: {type: integer, format: int64, minimum: 0}
-    Version: {type: integer, format: int64, description: It never decreases.}
+    Version: {type: integer, format: int64, description: "It never decreases, except in a restore that loses history."}
     Time: {type: string, format: date-time}
     Reason: {type: string, minLength: 1, maxLength: 500, description: One line of text.}
     KeyName: {type: string, description: The name of the API key that asked for it.}

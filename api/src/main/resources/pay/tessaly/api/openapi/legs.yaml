@@ -5,7 +5,7 @@ calls:
     summary: Capture one seller's leg of a manual checkout, for its amount or less
     description: >-
       The leg posts and ends alone. The status code and `wait` go by the leg, so 200 means that it has ended.
-      It can be repeated with the same terms. For half the leg or less, a repeat gets 409 unless it has an `id`.
+      It can be repeated with the same terms. For half the leg or less, a repeat gets 409 unless it has an `id` or the same `Tpay-Request-Id`.
       An empty body, or none, captures all of the leg.
     query: [wait]
     body: LegTerms

@@ -94,7 +94,7 @@ calls:
     answers: {200: NodeChange}
   DELETE /v1/cluster/nodes/{name}/drain:
     operationId: undrainNode
-    summary: Give a drained or removed node its share again
+    summary: Give a drained node its share again, or a removed one that is still a member
     answers: {200: NodeChange}
   DELETE /v1/cluster/nodes/{name}:
     operationId: removeNode

@@ -105,7 +105,7 @@ schemas:
   Capture:
     type: string
     enum: [automatic, manual]
-    description: A manual checkout stays authorized until it is captured, and is voided after 7 days.
+    description: A manual checkout stays authorized until it is captured or canceled, or until its `hold_expires_at`.
   Order:
     type: object
     required: [shopper, currency, legs]
@@ -175,7 +175,7 @@ schemas:
   CheckoutStatus:
     type: string
     enum: [pending, requires_action, requires_payment_method, authorized, completed, compensating, compensated]
-    description: Final are `completed` (captured and posted) and `compensated` (no money is held or taken).
+    description: Final are `completed` (captured and posted) and `compensated` (its authorization is voided, and its captures are given back).
   Checkout:
     type: object
     required: [id, status, version, shopper, currency, timeout_s, capture, legs, created_at]
@@ -206,7 +206,7 @@ schemas:
       hold_expires_at:
         type: string
         format: date-time
-        description: While a manual checkout waits for its capture, when it is voided instead. `timeout_s` starts at the capture.
+        description: While a manual checkout waits for its capture, when the legs that aren't captured are canceled instead. `timeout_s` starts at the capture.
       capture_before: {type: string, format: date-time, description: 'When the hold expires at the gateway, if that has said so. `hold_expires_at` comes somewhat before.'}
       one_capture: {type: boolean, description: "Present if its gateway allows one capture for the order, so legs that are captured one by one wait for the last."}
       hold_in_doubt: {type: boolean, description: 'Present if a restore may have lost a cancel or timeout of this manual checkout. Its capture gets 409 `hold_in_doubt` until it is confirmed.'}
@@ -229,7 +229,7 @@ schemas:
       tax: {$ref: Part}
       payable_at: {$ref: Time}
       payable_on_release: {type: boolean}
-      status: {type: string, enum: [pending, capturing, captured, declined, canceled, reversed]}
+      status: {type: string, enum: [pending, capturing, captured, declined, canceled, reversed], description: A captured leg is reversed if its checkout is compensated.}
       capture: {$ref: LegCapture}
       reason: {type: string, enum: [canceled, timed_out], description: Why a leg that ended alone was never captured.}
       finished_at: {$ref: Time}

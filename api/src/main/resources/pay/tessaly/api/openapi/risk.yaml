@@ -38,7 +38,7 @@ schemas:
     description: A run pays only the sellers of its group. One that names none pays those who are in none.
   Reserve:
     type: object
-    description: A share of each sale's proceeds is held for a time. Refunds and chargebacks draw on it first. Without it, all that is held is released.
+    description: A share of each sale's proceeds is held for a time. Refunds and chargebacks draw on it after the leg's pending funds, and before the payable balance. Without it, all that is held is released.
     required: [bps, hold_s]
     properties:
       bps: {type: integer, minimum: 0, maximum: 10000, description: The share in hundredths of a percent.}
