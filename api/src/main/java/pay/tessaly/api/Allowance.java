@@ -1,6 +1,7 @@
 package pay.tessaly.api;
 
 import java.util.Objects;
+import java.util.function.Consumer;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
@@ -57,19 +58,39 @@ public record Allowance(Exchange exchange, Shard shard, String subject) {
             then.run();
             return;
         }
-        exchange.reactor()
-                .router()
-                .read(
-                        shard.id(),
-                        find,
-                        0,
-                        answer -> exchange.run(() -> {
-                            if (Verdicts.of(answer) == Verdict.OK) {
-                                then.run();
-                            } else {
-                                check(currency, amount, 0, then);
-                            }
-                        }));
+        Verdicts.find(exchange, shard, find, _ -> then.run(), () -> check(currency, amount, 0, then));
+    }
+
+    /**
+     * The same for a shop, whose shopper can't wait for an approval. A restore doesn't take its day away, since the lost requests
+     * count again as it sends them again.
+     */
+    public void spendIfNew(Encodable find, String currency, long amount, Runnable then, Consumer<Problem> ifBeyond) {
+        Verdicts.find(exchange, shard, find, _ -> then.run(), () -> {
+            var request = SavedRequest.toCount(
+                    exchange.route().name(), exchange.target().repeatable(), currency, amount);
+            ApprovalCommand.Claim claim = claimFor(request, dailyAmountIn(currency));
+            Verdicts.writeUnless(
+                    Verdict.BEYOND_ALLOWANCE,
+                    exchange,
+                    home(exchange),
+                    PartTag.APPROVALS.address(new ApprovalCommand.Spend(claim)),
+                    _ -> {
+                        unclaimIfTurnedAway(claim);
+                        then.run();
+                    },
+                    () -> ifBeyond.accept(new Problem(
+                            403,
+                            "exceeds_daily_amount",
+                            "the platform would pay %d of this, and %s"
+                                    .formatted(
+                                            amount,
+                                            why(
+                                                    amount > claim.approvalAbove()
+                                                            ? Approval.Cause.APPROVAL_ABOVE
+                                                            : Approval.Cause.DAILY_AMOUNT,
+                                                    false)))));
+        });
     }
 
     /**
@@ -103,26 +124,32 @@ public record Allowance(Exchange exchange, Shard shard, String subject) {
     }
 
     private void claim(SavedRequest request, Runnable then) {
-        KeyLimits limits = exchange.key().limits();
-        long attempt = exchange.placement().featureLevel().atLeast(FeatureLevel.V0_8)
-                ? exchange.reactor().loop().random().nextLong() | 1
-                : 0;
-        var claim = new ApprovalCommand.Claim(
-                request,
-                Requesters.of(exchange),
-                limits.thresholds().getOrDefault(request.currency(), Long.MAX_VALUE),
-                mayHaveLostCounts() ? 0 : limits.dailyAmounts().getOrDefault(request.currency(), 0L),
-                attempt);
+        ApprovalCommand.Claim claim = claimFor(request, mayHaveLostCounts() ? 0 : dailyAmountIn(request.currency()));
         exchange.write(home(exchange), PartTag.APPROVALS.address(claim), answer -> {
             if (answer.flag()) {
                 requireCompleted(Approval.read(answer));
-            } else if (attempt != 0) {
-                exchange.undoIfTurnedAway(
-                        home(exchange),
-                        PartTag.APPROVALS.address(new ApprovalCommand.Unclaim(request, exchange.keyName(), attempt)));
+            } else if (claim.attempt() != 0) {
+                unclaimIfTurnedAway(claim);
             }
             then.run();
         });
+    }
+
+    private long dailyAmountIn(String currency) {
+        return exchange.key().limits().dailyAmounts().getOrDefault(currency, 0L);
+    }
+
+    private ApprovalCommand.Claim claimFor(SavedRequest request, long dailyAmount) {
+        long attempt = exchange.placement().featureLevel().atLeast(FeatureLevel.V0_8)
+                ? exchange.reactor().loop().random().nextLong() | 1
+                : 0;
+        long threshold = exchange.key().limits().thresholds().getOrDefault(request.currency(), Long.MAX_VALUE);
+        return new ApprovalCommand.Claim(request, Requesters.of(exchange), threshold, dailyAmount, attempt);
+    }
+
+    private void unclaimIfTurnedAway(ApprovalCommand.Claim claim) {
+        var unclaim = new ApprovalCommand.Unclaim(claim.request(), exchange.keyName(), claim.attempt());
+        exchange.undoIfTurnedAway(home(exchange), PartTag.APPROVALS.address(unclaim));
     }
 
     /** A key may have used up its day in the history that a restore lost, and would then get that day again. */
@@ -150,7 +177,8 @@ public record Allowance(Exchange exchange, Shard shard, String subject) {
         String detail = switch (needed.status()) {
             case COMPLETED -> "";
             case AWAITING_APPROVAL ->
-                why(needed.cause()) + ", so it is saved as " + id + ", and does nothing until another key approves it";
+                why(needed.cause(), mayHaveLostCounts()) + ", so it is saved as " + id
+                        + ", and does nothing until another key approves it";
             case APPROVED ->
                 "it is approved as " + id
                         + ", but may not be made yet; its approver must send the approval again, or reject it";
@@ -163,11 +191,11 @@ public record Allowance(Exchange exchange, Shard shard, String subject) {
         }
     }
 
-    private String why(Approval.Cause cause) {
+    private static String why(Approval.Cause cause, boolean hasLostCounts) {
         return switch (cause) {
             case APPROVAL_ABOVE -> "this is above the key's approval_above";
             case DAILY_AMOUNT ->
-                mayHaveLostCounts()
+                hasLostCounts
                         ? "a restore has lost the count of this key's daily_amount"
                         : "this would exceed the key's daily_amount";
             case UNBOUNDED -> "this can let any amount be paid";

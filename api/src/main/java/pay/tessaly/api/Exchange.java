@@ -390,7 +390,12 @@ public final class Exchange {
 
     /** Like {@link #write}, for a query. */
     public void read(Shard shard, Encodable query, Consumer<Decoder> then) {
-        reactor.router().read(shard.id(), query, 0, answer -> run(() -> then.accept(open(answer))));
+        ask(shard, query, answer -> then.accept(open(answer)));
+    }
+
+    /** Like {@link #read}, for a caller that reads the answer itself. */
+    public void ask(Shard shard, Encodable query, Consumer<Answer> then) {
+        reactor.router().read(shard.id(), query, 0, answer -> run(() -> then.accept(answer)));
     }
 
     /** Asks every shard of a kind, and gives the answers in the shards' order. */

@@ -163,11 +163,34 @@ public final class Problem extends RuntimeException {
             case ALREADY_ALLOCATED -> conflict("already_allocated", "the chargeback was allocated with other amounts");
             case SELLER_NOT_IN_CHECKOUT -> invalid("seller or platform", "has no leg in this checkout");
             case BAD_CURSOR -> invalid("after", "is not a cursor that this cluster gave out");
-            case OTHER_AWAITS_APPROVAL, TOO_MANY_APPROVALS, OWN_REQUEST, ALREADY_DECIDED, PERMIT_SPENT ->
-                Allowance.problemOf(verdict);
+            case OTHER_AWAITS_APPROVAL,
+                    TOO_MANY_APPROVALS,
+                    OWN_REQUEST,
+                    ALREADY_DECIDED,
+                    PERMIT_SPENT -> Allowance.problemOf(verdict);
             case SETTINGS_CHANGED, TOO_MANY_RESERVES, EXCEEDS_DEBT, DESTINATION_CHANGED, PAYOUT_OPEN ->
                 ofSeller(verdict);
             case TOO_MANY_OPEN -> conflict("too_many_open", "too many of these are open; end some first");
+            case NEVER_MADE, NOT_SHOWN, PARTS_UNKNOWN, ORDER_UNKNOWN, HOLD_IN_DOUBT, WOULD_FAIL -> ofRestore(verdict);
+            case AWAITS_GATEWAY -> unavailable("the checkout's outcome waits for the gateway; send this again");
+            case EXCEEDS_HELD ->
+                conflict("exceeds_held", "the amount is more than platform:tax holds in this currency");
+            case GATEWAY_RETIRED ->
+                conflict(
+                        "gateway_retired",
+                        "the gateway that this needs is retired; an admin must set it to draining first, or to active for a new order");
+            case JUST_UPGRADED -> unavailable("this node has yet to hear of the cluster's upgrade; send it again");
+            case READ_AGAIN -> unavailable("other adjustments of tax are still being posted; send it again");
+            case SPREAD_OVER_GATEWAYS ->
+                unavailable(
+                        "no single gateway has this amount free now; send it again, or pay it in smaller parts or by a payout run, which divides it");
+            case ALREADY_PAID, BEYOND_ALLOWANCE -> throw new IllegalArgumentException(verdict + " needs its details");
+            case OK -> throw new IllegalArgumentException("not a problem");
+        };
+    }
+
+    private static Problem ofRestore(Verdict verdict) {
+        return switch (verdict) {
             case NEVER_MADE ->
                 conflict(
                         "never_made",
@@ -184,27 +207,14 @@ public final class Problem extends RuntimeException {
                 conflict(
                         "order_unknown",
                         "the restore lost whether this came before a win of its dispute; give `disputed`, the amount that was still disputed when it was first made");
-            case AWAITS_GATEWAY -> unavailable("the checkout's outcome waits for the gateway; send this again");
             case HOLD_IN_DOUBT ->
                 conflict(
                         "hold_in_doubt",
                         "a restore may have lost a cancel or timeout of this checkout; cancel what had ended, and then confirm the checkout");
-            case EXCEEDS_HELD ->
-                conflict("exceeds_held", "the amount is more than platform:tax holds in this currency");
-            case GATEWAY_RETIRED ->
-                conflict(
-                        "gateway_retired",
-                        "the gateway that this needs is retired; an admin must set it to draining first, or to active for a new order");
-            case JUST_UPGRADED -> unavailable("this node has yet to hear of the cluster's upgrade; send it again");
-            case READ_AGAIN -> unavailable("other adjustments of tax are still being posted; send it again");
-            case SPREAD_OVER_GATEWAYS ->
-                unavailable(
-                        "no single gateway has this amount free now; send it again, or pay it in smaller parts or by a payout run, which divides it");
-            case ALREADY_PAID -> throw new IllegalArgumentException("it needs its break");
             case WOULD_FAIL ->
                 unavailable(
                         "the cluster was restored, and its books don't allow this yet; send it again once the lost sales are back");
-            case OK -> throw new IllegalArgumentException("not a problem");
+            default -> throw new IllegalArgumentException(verdict + " isn't about a restore");
         };
     }
 

@@ -7,7 +7,6 @@ import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.recovery.RestoredRelease;
-import pay.tessaly.money.saga.Verdict;
 
 /**
  * Rules that differ from one release, or one year, to the next, such as which currencies are in use. A request that was
@@ -38,25 +37,24 @@ public record RulesForNew(Exchange exchange, Shard shard, Encodable query) {
         try {
             rules.run();
         } catch (Problem refusal) {
+            Runnable refuse = () -> {
+                throw refusal;
+            };
             if (RestoredRelease.isEarlier(exchange.placement())) {
-                then.accept(() -> {
-                    throw refusal;
-                });
+                then.accept(refuse);
                 return;
             }
-            exchange.reactor()
-                    .router()
-                    .read(
-                            shard.id(),
-                            query,
-                            0,
-                            answer -> exchange.run(() -> {
-                                Decoder saved = Exchange.body(answer);
-                                if (saved.choice(Verdict.ALL) != Verdict.OK || !isSame.test(saved)) {
-                                    throw refusal;
-                                }
-                                then.accept(() -> {});
-                            }));
+            Verdicts.find(
+                    exchange,
+                    shard,
+                    query,
+                    saved -> {
+                        if (!isSame.test(saved)) {
+                            throw refusal;
+                        }
+                        then.accept(() -> {});
+                    },
+                    refuse);
             return;
         }
         then.accept(() -> {});

@@ -24,9 +24,9 @@ public enum Scope {
     /** The half of {@link #FINANCE} that corrects the books. It can't send money out. */
     ADJUSTMENTS;
 
-    /** Whether its keys can have an allowance. An admin could make a key without one, and a shop can fund an order with any coupon. */
+    /** Whether its keys can have an allowance. An admin could make a key without one. */
     public boolean takesAllowance() {
-        return this == SUPPORT || isOfFinance();
+        return this == CHECKOUT || this == SUPPORT || isOfFinance();
     }
 
     private boolean isOfFinance() {

@@ -15,6 +15,18 @@ public final class Verdicts {
         return Exchange.body(answer).choice(Verdict.ALL);
     }
 
+    /** Like {@link Exchange#read}, but any verdict other than OK leads to {@code otherwise}. */
+    public static void find(
+            Exchange exchange, Shard shard, Encodable query, Consumer<Decoder> ifFound, Runnable otherwise) {
+        exchange.ask(shard, query, answer -> {
+            if (of(answer) == Verdict.OK) {
+                ifFound.accept(Exchange.open(answer));
+            } else {
+                otherwise.run();
+            }
+        });
+    }
+
     /** Like {@link Exchange#write}, but one verdict leads to {@code otherwise}. */
     public static void writeUnless(
             Verdict expected,

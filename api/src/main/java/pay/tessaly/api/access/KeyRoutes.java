@@ -98,10 +98,10 @@ public final class KeyRoutes {
                     DAILY, "must have each currency of " + THRESHOLD + ", or many small requests could move any sum");
         }
         if (limits.hasAllowance() && !scope.takesAllowance()) {
-            throw body.invalid(DAILY, "is only for the scopes support, finance, payouts and adjustments");
+            throw body.invalid(DAILY, "is only for the scopes checkout, support, finance, payouts and adjustments");
         }
         if (limits.hasAllowance()) {
-            exchange.requireLevel(FeatureLevel.V0_7);
+            exchange.requireLevel(scope == Scope.CHECKOUT ? FeatureLevel.V0_8 : FeatureLevel.V0_7);
         }
         return limits;
     }

@@ -66,7 +66,7 @@ public final class PaymentRoutes {
         return List.of(
                 new Route("PUT", CHECKOUT, Access.CHECKOUT, exchange -> submit(exchange, resent))
                         .judging("id", Route.WHOLE_BODY)
-                        .that(Trait.CHECKS_AMOUNT, Trait.CHARGES_A_SHOPPER),
+                        .that(Trait.CHECKS_AMOUNT, Trait.CHECKS_ALLOWANCE, Trait.CHARGES_A_SHOPPER),
                 new Route("GET", CHECKOUT, Access.READ, PaymentRoutes::readCheckout)
                         .alsoFor(Scope.CHECKOUT, Scope.SUPPORT),
                 new Route(
@@ -166,7 +166,15 @@ public final class PaymentRoutes {
                             ofSellers.run();
                         },
                         isSame,
-                        () -> call.write(submit, resent)));
+                        () -> checkFunding(exchange, call, order, () -> call.write(submit, resent))));
+    }
+
+    private static void checkFunding(Exchange exchange, SagaCall<Checkout> call, Order order, Runnable then) {
+        if (Allowance.applies(exchange) && order.hasFunding()) {
+            call.spendAllowance(order.currency(), order.grossTotal() - order.cardTotal(), order.needsCard(), then);
+        } else {
+            then.run();
+        }
     }
 
     private static void resume(Exchange exchange) {
@@ -245,7 +253,12 @@ public final class PaymentRoutes {
                     if (CheckoutLimit.legOf(checkout, asked.seller()) == 0) {
                         throw Problem.of(Verdict.SELLER_NOT_IN_CHECKOUT);
                     }
-                    call.checkAllowance(checkout.order().currency(), goodwill, then);
+                    String currency = checkout.order().currency();
+                    if (exchange.key().scope() == Scope.CHECKOUT && exchange.approval() == null) {
+                        call.spendAllowance(currency, goodwill, checkout.order().needsCard(), then);
+                    } else {
+                        call.checkAllowance(currency, goodwill, then);
+                    }
                 });
     }
 

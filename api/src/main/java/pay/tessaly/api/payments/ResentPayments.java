@@ -280,14 +280,7 @@ public record ResentPayments(Function<Reactor, Gateways> gateways, Runnable rule
 
     public static void ifUnknown(Exchange exchange, Shard shard, Encodable find, Runnable ifKnown, Runnable ifUnknown) {
 
-        exchange.reactor()
-                .router()
-                .read(
-                        shard.id(),
-                        find,
-                        0,
-                        answer -> exchange.run(
-                                () -> (Verdicts.of(answer) == Verdict.NOT_FOUND ? ifUnknown : ifKnown).run()));
+        exchange.ask(shard, find, answer -> (Verdicts.of(answer) == Verdict.NOT_FOUND ? ifUnknown : ifKnown).run());
     }
 
     private static void writeUnlessItFails(

@@ -134,27 +134,25 @@ final class SagaCall<S extends Saga> {
 
     /** For a write that there is no room for. A repeat needs none, since a read can answer it. */
     void showIfSaved(Predicate<S> isSame) {
-        exchange.reactor()
-                .router()
-                .read(
-                        shard.id(),
-                        new Query.Find(key, Query.Until.NOW, 0),
-                        0,
-                        answer -> exchange.run(() -> {
-                            Decoder saved = answer instanceof Answer.Ok ok ? ok.body() : null;
-                            if (saved != null
-                                    && saved.choice(Verdict.ALL) == Verdict.OK
-                                    && isSame.test(reader.apply(key, saved.fork()))) {
-                                onSaga(saved);
-                            } else {
-                                exchange.refuseAtCapacity();
-                            }
-                        }));
+        exchange.ask(shard, asItIs(), answer -> {
+            Decoder saved = answer instanceof Answer.Ok ok ? ok.body() : null;
+            if (saved != null
+                    && saved.choice(Verdict.ALL) == Verdict.OK
+                    && isSame.test(reader.apply(key, saved.fork()))) {
+                onSaga(saved);
+            } else {
+                exchange.refuseAtCapacity();
+            }
+        });
+    }
+
+    private Query asItIs() {
+        return new Query.Find(key, Query.Until.NOW, 0);
     }
 
     /** See {@link RulesForNew}. */
     void checkIfNew(Runnable rules, Predicate<S> isSame, Runnable then) {
-        new RulesForNew(exchange, shard, new Query.Find(key, Query.Until.NOW, 0))
+        new RulesForNew(exchange, shard, asItIs())
                 .checkPayment(rules, saved -> isSame.test(reader.apply(key, saved)), waiting -> {
                     rulesIfUntraced = waiting;
                     then.run();
@@ -163,8 +161,24 @@ final class SagaCall<S extends Saga> {
 
     /** See {@link Allowance#checkIfNew}. */
     void checkAllowance(String currency, long amount, Runnable then) {
-        new Allowance(exchange, shard, Saga.ownerOf(key))
-                .checkIfNew(new Query.Find(key, Query.Until.NOW, 0), currency, amount, then);
+        new Allowance(exchange, shard, Saga.ownerOf(key)).checkIfNew(asItIs(), currency, amount, then);
+    }
+
+    /**
+     * See {@link Allowance#spendIfNew}.
+     *
+     * @param mayBeAtGateway if so, and a restore has lost the request, it is booked again whatever the key has left
+     */
+    void spendAllowance(String currency, long amount, boolean mayBeAtGateway, Runnable then) {
+        new Allowance(exchange, shard).spendIfNew(asItIs(), currency, amount, then, refusal -> {
+            if (!mayBeAtGateway) {
+                throw refusal;
+            }
+            rulesIfUntraced = () -> {
+                throw refusal;
+            };
+            then.run();
+        });
     }
 
     void write(Command command) {
@@ -221,7 +235,7 @@ final class SagaCall<S extends Saga> {
     }
 
     void read() {
-        exchange.read(shard, new Query.Find(key, Query.Until.NOW, 0), this::onSaga);
+        exchange.read(shard, asItIs(), this::onSaga);
     }
 
     /** Whether its write is known to be saved, or never to be. */

@@ -2,7 +2,7 @@ package pay.tessaly.api.reconcile;
 
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Exchange;
-import pay.tessaly.base.Decoder;
+import pay.tessaly.api.Verdicts;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.engine.gateway.FeedRows;
 import pay.tessaly.engine.gateway.GatewayOperation;
@@ -18,7 +18,6 @@ import pay.tessaly.money.saga.GatewayNumber;
 import pay.tessaly.money.saga.GatewaySet;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Saga;
-import pay.tessaly.money.saga.Verdict;
 
 /** Books the late fact that a callback may tell of. Whether it is one is for the shard to say, by the fact's parent. */
 public final class LateFactCallbacks {
@@ -43,26 +42,18 @@ public final class LateFactCallbacks {
         // No gateway may speak for another's payments.
         boolean isPayout = ref.kind() == OperationRef.Kind.PAYOUT;
         String key = isPayout ? Saga.key(ref.owner(), ref.part()) : ref.owner();
-        exchange.reactor()
-                .router()
-                .read(
-                        shard.id(),
-                        new Query.Find(key, Query.Until.NOW, 0),
-                        0,
-                        answer -> exchange.run(() -> {
-                            Decoder saga = Exchange.body(answer);
-                            if (saga.choice(Verdict.ALL) != Verdict.OK) {
-                                book.run();
-                                return;
-                            }
-                            GatewayNumber gateway = isPayout
-                                    ? Payout.read(key, saga).gateway()
-                                    : Checkout.read(key, saga).gateway();
-                            (signers.has(GatewayRoster.of(exchange.placement()).placeOf(gateway, ref.owner()))
-                                            ? book
-                                            : then)
-                                    .run();
-                        }));
+        Verdicts.find(
+                exchange,
+                shard,
+                new Query.Find(key, Query.Until.NOW, 0),
+                saga -> {
+                    GatewayNumber gateway = isPayout
+                            ? Payout.read(key, saga).gateway()
+                            : Checkout.read(key, saga).gateway();
+                    (signers.has(GatewayRoster.of(exchange.placement()).placeOf(gateway, ref.owner())) ? book : then)
+                            .run();
+                },
+                book);
     }
 
     /** What has no parent or isn't understood is left to the feed. */

@@ -27,7 +27,7 @@ schemas:
   DailyAmount:
     type: object
     additionalProperties: {type: integer, format: int64, minimum: 0}
-    description: By currency, what the key may move in 24 hours with nobody's approval. In any other currency that is nothing.
+    description: By currency, what the key may move in 24 hours with nobody's approval. In any other currency that is nothing. A checkout key gets 403 beyond it.
   ApprovalAbove:
     type: object
     additionalProperties: {type: integer, format: int64, minimum: 0}

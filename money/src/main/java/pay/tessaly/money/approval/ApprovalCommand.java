@@ -6,6 +6,7 @@ import pay.tessaly.base.Encoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.money.saga.Requester;
+import pay.tessaly.money.saga.Verdict;
 
 /** Everything that can change {@link Approvals}. Each may arrive twice, or late. */
 public sealed interface ApprovalCommand extends Encodable {
@@ -16,6 +17,9 @@ public sealed interface ApprovalCommand extends Encodable {
      */
     record Claim(SavedRequest request, Requester requester, long approvalAbove, long dailyAmount, long attempt)
             implements ApprovalCommand {}
+
+    /** A claim for a request that can't wait for an approval. It is counted, or gets {@link Verdict#BEYOND_ALLOWANCE}. */
+    record Spend(Claim claim) implements ApprovalCommand {}
 
     /** That copy of the request was turned away, and has saved nothing. */
     record Unclaim(SavedRequest request, String key, long attempt) implements ApprovalCommand {}
@@ -65,7 +69,7 @@ public sealed interface ApprovalCommand extends Encodable {
         return switch (this) {
             case Claim claim -> claim.attempt == 0 ? FeatureLevel.V0_7 : FeatureLevel.V0_8;
             case Approve _, Reject _, Reopen _, Finish _, ExpireOverdue _ -> FeatureLevel.V0_7;
-            case Unclaim _, InRound _, Aim _, GiveUp _ -> FeatureLevel.V0_8;
+            case Spend _, Unclaim _, InRound _, Aim _, GiveUp _ -> FeatureLevel.V0_8;
         };
     }
 
@@ -78,6 +82,7 @@ public sealed interface ApprovalCommand extends Encodable {
                 claim.requester.write(out);
                 out.number(claim.approvalAbove).number(claim.dailyAmount);
             }
+            case Spend(Claim claim) -> claim.write(out.number(11));
             case Approve(String id, Requester by) -> by.write(out.number(1).text(id));
             case Reject(String id, Requester by) -> by.write(out.number(2).text(id));
             case Reopen(String id, Requester by) -> by.write(out.number(3).text(id));
@@ -102,6 +107,7 @@ public sealed interface ApprovalCommand extends Encodable {
             case 6 -> readClaim(in.fixed64(), in);
             case 7 -> new Unclaim(SavedRequest.read(in), in.text(), in.fixed64());
             case 8 -> new InRound(in.number(), readStep(in.count(), in));
+            case 11 -> new Spend((Claim) read(in));
             default -> readStep(tag, in);
         };
     }

@@ -77,6 +77,8 @@ public final class Approvals implements Part {
         overdue(nowMs).toList().forEach(each -> expire(each, nowMs));
         return switch (ApprovalCommand.read(in)) {
             case ApprovalCommand.Claim claim -> claim(claim, nowMs, effects);
+            case ApprovalCommand.Spend(ApprovalCommand.Claim claim) ->
+                causeOf(claim, nowMs) == null ? Verdict.OK : Verdict.BEYOND_ALLOWANCE;
             case ApprovalCommand.Unclaim(SavedRequest request, String key, long attempt) -> {
                 spending.uncount(request, key, attempt);
                 yield Verdict.OK;

@@ -21,6 +21,11 @@ public record SavedRequest(
         implements Encodable {
     private static final int ID_BYTES = 16;
 
+    /** One that is only counted, and never made later. It has no body, which could hold a card's token. */
+    public static SavedRequest toCount(String route, String path, String currency, long amount) {
+        return new SavedRequest(route, path, "", "", currency, amount, 1);
+    }
+
     /** It is a digest of the request and of what it replaces, so a repeat finds its approval, and an approver's word covers nothing else. */
     public String id() {
         Encoder covered = new Encoder().text(route).text(path).text(body);

@@ -74,7 +74,9 @@ public enum Verdict implements Reply {
     /** The command's permit has made its one change, or was closed. */
     PERMIT_SPENT,
     /** A chargeback's shares aren't at the version that a change names. */
-    SHARES_CHANGED;
+    SHARES_CHANGED,
+    /** The request would need an approval, and can't wait for one. */
+    BEYOND_ALLOWANCE;
 
     public static final List<Verdict> ALL = List.of(values());
 
