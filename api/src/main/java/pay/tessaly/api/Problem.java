@@ -163,11 +163,8 @@ public final class Problem extends RuntimeException {
             case ALREADY_ALLOCATED -> conflict("already_allocated", "the chargeback was allocated with other amounts");
             case SELLER_NOT_IN_CHECKOUT -> invalid("seller or platform", "has no leg in this checkout");
             case BAD_CURSOR -> invalid("after", "is not a cursor that this cluster gave out");
-            case OTHER_AWAITS_APPROVAL,
-                    TOO_MANY_APPROVALS,
-                    OWN_REQUEST,
-                    ALREADY_DECIDED,
-                    PERMIT_SPENT -> Allowance.problemOf(verdict);
+            case OTHER_AWAITS_APPROVAL, TOO_MANY_APPROVALS, OWN_REQUEST, ALREADY_DECIDED, PERMIT_SPENT ->
+                Allowance.problemOf(verdict);
             case SETTINGS_CHANGED, TOO_MANY_RESERVES, EXCEEDS_DEBT, DESTINATION_CHANGED, PAYOUT_OPEN ->
                 ofSeller(verdict);
             case TOO_MANY_OPEN -> conflict("too_many_open", "too many of these are open; end some first");

@@ -126,9 +126,9 @@ public final class Clawbacks {
         return new SharedCapture(checkout, this);
     }
 
-    /** See {@link SharedCapture#mayMistakeWin}. */
-    public boolean mayMistakeSharedWin(Checkout checkout, long amount) {
-        return shared(checkout).mayMistakeWin(amount);
+    /** Whether the shares of a win may depend on which facts came before this dispute or win. */
+    public boolean dependsOnOrder(Checkout checkout, boolean isWin, long amount) {
+        return isWin ? shared(checkout).mayMistakeWin(amount) : shared(checkout).mayTakeAnothersWin(amount);
     }
 
     /** What each leg would bear of a fact about several, were it booked now. Legs that bear nothing are left out. */

@@ -209,6 +209,11 @@ final class SharedCapture {
         return open.length > 0 && Arrays.stream(open).noneMatch(each -> each == amount);
     }
 
+    /** Whether a new dispute of this amount would be taken for the owner of a win that is part of an open one, and isn't booked yet. */
+    boolean mayTakeAnothersWin(long amount) {
+        return IntStream.range(0, disputeCount()).anyMatch(dispute -> unwonOf(dispute) > amount);
+    }
+
     /** A win that is of no one dispute counts for the oldest ones. */
     private static List<Share> afterWin(List<Share> shares, int dispute, long amount) {
         List<Share> after = new ArrayList<>(shares);

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.ShardHistory;
-import pay.tessaly.money.journal.Account;
 import pay.tessaly.money.journal.Entry;
 import pay.tessaly.money.journal.LegId;
 import pay.tessaly.money.pending.LegChanges;
@@ -29,7 +28,7 @@ record LegStories(ShardHistory history) {
         story = play(LegStory.EMPTY, changes.early());
         if (changes.funds() != null) {
             story = story.pending(changes.funds().earned())
-                    .released(changes.funds().isPending() ? 0 : bps);
+                    .released(changes.funds().isPending() ? 0 : bps, 0);
         }
         return play(story, changes.late()).havingDrawn(drawnFor(leg));
     }
@@ -37,10 +36,7 @@ record LegStories(ShardHistory history) {
     private static LegStory play(LegStory first, List<Entry> entries) {
         LegStory story = first;
         for (Entry entry : entries) {
-            long earned = entry.changeOf(Account.PAYABLE);
-            story = earned < 0
-                    ? story.debited(entry.transfer(), -earned, 0, 0)
-                    : story.credited(entry.transfer(), earned);
+            story = story.after(entry, 0, 0);
         }
         return story;
     }

@@ -7,6 +7,9 @@ import java.util.stream.IntStream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.money.journal.Account;
+import pay.tessaly.money.journal.Entry;
+import pay.tessaly.money.journal.EntryKind;
 
 /**
  * What still stands of one leg's refunds, chargebacks and failures, and so what the leg has done to its seller's reserve. {@link #effect}
@@ -22,15 +25,29 @@ record LegStory(long deferred, int releasedBps, List<Debit> debits) implements E
     /** Beyond this the oldest are joined, and count like one that is undone in parts. */
     private static final int MAX_DEBITS = 32;
 
+    /** In the place of a refund's id, it marks the reversal of an allocation, which the win that follows takes with it. */
+    private static final String REVERSAL = "^";
+
     /**
      * @param refund its id, or empty
+     * @param whole what is not undone. A win goes by this, whatever has been allocated
+     * @param allocated the part of that which finance has moved to the platform
      * @param isEarly it came before the release of the leg's pending funds
      * @param room what the reserve had then, apart from the story's effect
-     * @param forgone the seller's {@link ForgoneShares#total} then
+     * @param forgone the seller's {@link ForgoneShares#total} when it reached the payable balance
      */
-    record Debit(String refund, long amount, boolean isEarly, long room, long forgone) {
-        private Debit with(long newAmount, boolean early, long newRoom) {
-            return new Debit(refund, newAmount, early, newRoom, forgone);
+    record Debit(String refund, long whole, long allocated, boolean isEarly, long room, long forgone) {
+        /** What the seller bears. */
+        private long amount() {
+            return whole - allocated;
+        }
+
+        private Debit with(long newWhole, long newAllocated) {
+            return new Debit(refund, newWhole, newAllocated, isEarly, room, forgone);
+        }
+
+        private Debit placed(boolean early, long newRoom, long newForgone) {
+            return new Debit(refund, whole, allocated, early, newRoom, newForgone);
         }
     }
 
@@ -48,54 +65,113 @@ record LegStory(long deferred, int releasedBps, List<Debit> debits) implements E
                 effect += SellerTerms.share(pending, releasedBps);
                 pending = 0;
             }
-            long covered = Math.clamp(pending, 0, debit.amount);
+            long covered = Math.clamp(pending, 0, debit.amount());
             pending -= covered;
-            effect -= Math.clamp(debit.room + effect, 0, debit.amount - covered);
+            effect -= Math.clamp(debit.room + effect, 0, debit.amount() - covered);
         }
         return withRelease ? effect + SellerTerms.share(pending, releasedBps) : effect;
     }
 
-    /** @param reserve what it has now */
-    LegStory debited(String refund, long amount, long reserve, long forgone) {
+    /**
+     * @param entry any but a sale
+     * @param reserve what it has now
+     */
+    LegStory after(Entry entry, long reserve, long forgone) {
+        long earned = entry.changeOf(Account.PAYABLE);
+        if (earned < 0) {
+            String refund = entry.kind() == EntryKind.REALLOCATION_REVERSED ? REVERSAL : entry.transfer();
+            return debited(new Debit(refund, -earned, 0, false, reserve - effect(), forgone));
+        }
         List<Debit> all = new ArrayList<>(debits);
-        all.add(new Debit(refund, amount, false, reserve - effect(), forgone));
+        switch (entry.kind()) {
+            case CHARGEBACK_REALLOCATED -> allocate(all, earned);
+            case CHARGEBACK_REVERSED -> win(all, earned);
+            default -> undo(all, entry.transfer(), earned);
+        }
+        all.removeIf(debit -> debit.whole == 0);
+        return new LegStory(deferred, releasedBps, all);
+    }
+
+    private LegStory debited(Debit next) {
+        List<Debit> all = new ArrayList<>(debits);
+        all.add(next);
         if (all.size() > MAX_DEBITS) {
             int first = all.get(0).isEarly == all.get(1).isEarly ? 0 : 1;
             Debit older = all.remove(first);
+            Debit newer = all.get(first);
             long room = -effectOf(first + 2, false);
-            all.set(first, new Debit("", older.amount + all.get(first).amount, older.isEarly, room, older.forgone));
+            all.set(
+                    first,
+                    new Debit(
+                            "",
+                            older.whole + newer.whole,
+                            older.allocated + newer.allocated,
+                            older.isEarly,
+                            room,
+                            older.forgone));
         }
         return new LegStory(deferred, releasedBps, all);
     }
 
-    /** A win names no dispute, so its amount must tell whose it is. What is of no one debit counts for the oldest. */
-    LegStory credited(String refund, long amount) {
-        List<Debit> all = new ArrayList<>(debits);
+    /** The entry names no dispute. Should it count for the wrong one, a win of either puts that right. */
+    private static void allocate(List<Debit> all, long amount) {
         long left = amount;
-        for (int index : IntStream.range(0, all.size())
-                .boxed()
-                .sorted(Comparator.comparing(all::get, likeliestFirst(refund, amount)))
-                .toList()) {
+        for (int index : likeliestFirst(all, "", amount)) {
             Debit debit = all.get(index);
-            long undone = Math.min(left, debit.amount);
-            all.set(index, debit.with(debit.amount - undone, debit.isEarly, debit.room));
+            long moved = Math.min(left, debit.amount());
+            all.set(index, debit.with(debit.whole, debit.allocated + moved));
+            left -= moved;
+        }
+    }
+
+    /** An allocation that was reversed for this win has never been. */
+    private static void win(List<Debit> all, long amount) {
+        long reversed = all.stream()
+                .filter(debit -> debit.refund.equals(REVERSAL))
+                .mapToLong(Debit::whole)
+                .sum();
+        if (reversed > 0 && reversed <= allocatedIn(all)) {
+            long standing = allocatedIn(all) - reversed;
+            all.removeIf(debit -> debit.refund.equals(REVERSAL));
+            all.replaceAll(debit -> debit.with(debit.whole, 0));
+            undo(all, "", amount);
+            allocate(all, standing);
+        } else {
+            undo(all, "", amount);
+        }
+    }
+
+    /** A win names no dispute, so its amount must tell whose it is. What is of no one debit counts for the oldest. */
+    private static void undo(List<Debit> all, String refund, long amount) {
+        long allocated = allocatedIn(all);
+        long left = amount;
+        for (int index : likeliestFirst(all, refund, amount)) {
+            Debit debit = all.get(index);
+            long undone = Math.min(left, debit.whole);
+            all.set(index, debit.with(debit.whole - undone, Math.min(debit.allocated, debit.whole - undone)));
             left -= undone;
         }
-        all.removeIf(debit -> debit.amount == 0);
-        return new LegStory(deferred, releasedBps, all);
+        allocate(all, allocated - allocatedIn(all));
+    }
+
+    private static long allocatedIn(List<Debit> all) {
+        return all.stream().mapToLong(Debit::allocated).sum();
     }
 
     /** The {@link Debit#forgone} of what this credit undoes. */
     long forgoneBefore(String refund, long amount) {
-        return debits.stream()
-                .min(likeliestFirst(refund, amount))
-                .map(Debit::forgone)
-                .orElse(Long.MAX_VALUE);
+        return debits.isEmpty()
+                ? Long.MAX_VALUE
+                : debits.get(likeliestFirst(debits, refund, amount).getFirst()).forgone;
     }
 
-    private static Comparator<Debit> likeliestFirst(String refund, long amount) {
-        return Comparator.<Debit, Boolean>comparing(debit -> !debit.refund.equals(refund))
-                .thenComparing(debit -> debit.amount != amount);
+    private static List<Integer> likeliestFirst(List<Debit> all, String refund, long amount) {
+        return IntStream.range(0, all.size())
+                .boxed()
+                .sorted(Comparator.<Integer, Boolean>comparing(
+                                index -> !all.get(index).refund.equals(refund))
+                        .thenComparing(index -> all.get(index).whole != amount))
+                .toList();
     }
 
     /** The leg's funds are pending, and have earned this with all its debits, even those that came ahead of the sale. */
@@ -104,12 +180,26 @@ record LegStory(long deferred, int releasedBps, List<Debit> debits) implements E
                 earned + debits.stream().mapToLong(Debit::amount).sum(),
                 0,
                 debits.stream()
-                        .map(debit -> debit.with(debit.amount, true, debit.room))
+                        .map(debit -> debit.placed(true, debit.room, debit.forgone))
                         .toList());
     }
 
-    LegStory released(int bps) {
-        return new LegStory(deferred, bps, debits);
+    /**
+     * What the pending funds covered of a debit has cost the reserve no share until now.
+     *
+     * @param forgone the seller's {@link ForgoneShares#total} before the release
+     */
+    LegStory released(int bps, long forgone) {
+        long uncovered = Math.max(0, debits.stream().mapToLong(Debit::amount).sum() - deferred);
+        return new LegStory(
+                deferred,
+                bps,
+                debits.stream()
+                        .map(debit -> debit.placed(
+                                debit.isEarly,
+                                debit.room,
+                                Math.max(debit.forgone, forgone - Math.min(uncovered, debit.amount()))))
+                        .toList());
     }
 
     /** For debits of which only this sum of their draws is known. The oldest have taken it. */
@@ -121,14 +211,14 @@ record LegStory(long deferred, int releasedBps, List<Debit> debits) implements E
                 deferred,
                 releasedBps,
                 debits.stream()
-                        .map(debit -> debit.with(debit.amount, debit.isEarly, debit.isEarly ? drawn : drawn - share))
+                        .map(debit -> debit.placed(debit.isEarly, debit.isEarly ? drawn : drawn - share, debit.forgone))
                         .toList());
     }
 
     @Override
     public void write(Encoder out) {
         out.number(deferred).number(releasedBps).list(debits, (debit, to) -> {
-            to.text(debit.refund).number(debit.amount).flag(debit.isEarly);
+            to.text(debit.refund).number(debit.whole).number(debit.allocated).flag(debit.isEarly);
             to.number(debit.room).number(debit.forgone);
         });
     }
@@ -137,6 +227,7 @@ record LegStory(long deferred, int releasedBps, List<Debit> debits) implements E
         return new LegStory(
                 in.number(),
                 in.count(),
-                in.list(from -> new Debit(from.text(), from.number(), from.flag(), from.number(), from.number())));
+                in.list(from -> new Debit(
+                        from.text(), from.number(), from.number(), from.flag(), from.number(), from.number())));
     }
 }

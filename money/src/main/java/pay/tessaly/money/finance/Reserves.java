@@ -195,7 +195,7 @@ public final class Reserves implements Encodable {
 
     /** Takes the shares that have waited because of lost payouts. It must follow whatever raises the payable balance. */
     public void catchUp(String seller, String currency, long nowMs) {
-        if (plans.containsKey(seller)) {
+        if (recovery.progress().isUnderWay() && plans.containsKey(seller)) {
             long amount = recovery.change(seller, currency, nowMs, reserve -> {
                 long covered = atMost(reserve.waiting(), balance(seller, currency, Account.PAYABLE));
                 reserve.noteCaughtUp(covered);
@@ -226,9 +226,7 @@ public final class Reserves implements Encodable {
         var forgone = new ForgoneShares(history, seller, currency);
         long reserve = atMost(Split.MAX_AMOUNT, balance(seller, currency, Account.RESERVE));
         long earned = entry.kind() == EntryKind.SALE ? 0 : entry.changeOf(Account.PAYABLE);
-        LegStory after = earned < 0
-                ? before.debited(entry.transfer(), -earned, reserve, forgone.total())
-                : before.credited(entry.transfer(), earned);
+        LegStory after = earned == 0 ? before : before.after(entry, reserve, forgone.total());
         after = funds == null ? after : after.pending(funds.earned());
         stories.save(legOf(entry), after);
         long more = after.effect() - before.effect();
@@ -273,11 +271,12 @@ public final class Reserves implements Encodable {
                     funds.seller(), funds.currency(), nowMs, reserve -> reserve.note(funds.checkout(), funds.amount()));
             recovery.noteProceeds(funds.seller(), nowMs);
             recovery.noteLeg(funds.leg(), ReserveRecovery.LegEvent.RELEASE, nowMs);
-            holdShare(funds.seller(), funds.currency(), funds.checkout(), funds.amount(), nowMs);
             LegStory story = hasNewRules() ? stories.find(funds.leg()) : null;
             if (story != null) {
-                stories.save(funds.leg(), story.released(bpsOf(funds.seller())));
+                long forgone = new ForgoneShares(history, funds.seller(), funds.currency()).total();
+                stories.save(funds.leg(), story.released(bpsOf(funds.seller()), forgone));
             }
+            holdShare(funds.seller(), funds.currency(), funds.checkout(), funds.amount(), nowMs);
         }
         released.clear();
     }

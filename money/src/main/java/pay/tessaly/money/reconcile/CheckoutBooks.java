@@ -202,7 +202,8 @@ public record CheckoutBooks(Orchestrator shard, Effects effects) implements Book
 
     @Override
     public boolean needsFeed(Movement fact, OperationRef parent) {
-        if (fact.type() != Movement.Type.CHARGEBACK_REVERSAL || parent.kind() != OperationRef.Kind.CAPTURE) {
+        boolean isWin = fact.type() == Movement.Type.CHARGEBACK_REVERSAL;
+        if (!(isWin || fact.type() == Movement.Type.CHARGEBACK) || parent.kind() != OperationRef.Kind.CAPTURE) {
             return false;
         }
         List<LegShare> shares = sharesOf(fact, parent);
@@ -210,13 +211,14 @@ public record CheckoutBooks(Orchestrator shard, Effects effects) implements Book
         if (!shares.isEmpty()
                 && !shard.restoration().isUnderWay()
                 && shard.clawbacks()
-                        .mayMistakeSharedWin((Checkout) requireNonNull(shard.find(parent.owner())), fact.amount())) {
+                        .dependsOnOrder((Checkout) requireNonNull(shard.find(parent.owner())), isWin, fact.amount())) {
             return true;
         }
-        return (shares.isEmpty() ? List.of(new LegShare(sellerOf(parent), fact.amount())) : shares)
-                .stream()
-                        .anyMatch(share ->
-                                shard.refundable().mayMistakeWin(parent.owner(), share.seller(), share.amount()));
+        return isWin
+                && (shares.isEmpty() ? List.of(new LegShare(sellerOf(parent), fact.amount())) : shares)
+                        .stream()
+                                .anyMatch(share -> shard.refundable()
+                                        .mayMistakeWin(parent.owner(), share.seller(), share.amount()));
     }
 
     private @Nullable Saga refundOf(OperationRef ref) {

@@ -45,13 +45,22 @@ class ReserveOrdersTest {
                     case "upgrade" -> desk.ledger().upgrade(FeatureLevel.LATEST);
                     case "release" -> desk.apply(new LedgerCommand.Release("c", "s", desk.nowMs));
                     case "other" -> post(desk, new Entry(EntryKind.SALE, "s", "USD", LEG, "other", "", "op"));
-                    default -> post(desk, entryOf(event).placedAt(isDeferred ? desk.nowMs : 0));
+                    case "debt" ->
+                        post(
+                                desk,
+                                new Entry(EntryKind.CHARGEBACK, "s", "USD", Split.whole(earlier), "earlier", "", "op"));
+                    case "regained" -> Stream.of("reversal", "smallWin").forEach(part -> postOwn(desk, part));
+                    default -> postOwn(desk, event);
                 }
             }
             return Stream.of(Account.PAYABLE, Account.PENDING, Account.RESERVE)
                     .map(desk.ledger().journal().sellerTotals("s", "USD")::balance)
                     .map(Number::longValue)
                     .toList();
+        }
+
+        private void postOwn(Desk desk, String event) {
+            post(desk, entryOf(event).placedAt(isDeferred ? desk.nowMs : 0));
         }
 
         private Entry entryOf(String event) {
@@ -63,6 +72,10 @@ class ReserveOrdersTest {
                 case "returned" -> refund(EntryKind.REFUND_RETURNED, 150, "q");
                 case "chargeback" -> entry(EntryKind.CHARGEBACK, Split.whole(622), "");
                 case "won" -> entry(EntryKind.CHARGEBACK_REVERSED, Split.whole(622), "");
+                case "small" -> entry(EntryKind.CHARGEBACK, Split.whole(200), "");
+                case "allocation" -> entry(EntryKind.CHARGEBACK_REALLOCATED, Split.whole(90), "");
+                case "reversal" -> entry(EntryKind.REALLOCATION_REVERSED, Split.whole(90), "");
+                case "smallWin" -> entry(EntryKind.CHARGEBACK_REVERSED, Split.whole(200), "");
                 default -> throw new IllegalArgumentException(event);
             };
         }
@@ -132,6 +145,26 @@ class ReserveOrdersTest {
         for (List<String> events : Orders.of("sale release refund failed chargeback won upgrade", rules)) {
             assertThat(shop.after(events)).as("%s", events).isEqualTo(shop.after(withoutUndone(events)));
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false, 10", "false, 9000", "true, 10", "true, 500", "true, 9000"})
+    void aDisputeThatIsAllocatedAndThenWonLeavesNothingBesideAnother(boolean isDeferred, long earlier) {
+        var shop = new Shop(isDeferred, false, earlier, false);
+        List<String> rules = List.of("sale<release", "sale<small", "small<allocation", "allocation<regained");
+        for (List<String> events : Orders.of("sale release chargeback small allocation regained", rules)) {
+            List<String> without = new ArrayList<>(events);
+            without.removeAll(List.of("small", "allocation", "regained"));
+            assertThat(shop.after(events)).as("%s", events).isEqualTo(shop.after(without));
+        }
+    }
+
+    @Test
+    void aDisputeThatPendingFundsCoveredRegainsNoShareOfAnothersDebt() {
+        var shop = new Shop(true, false, 1200, true);
+
+        assertThat(shop.after(List.of("sale", "chargeback", "debt", "other", "release", "won")))
+                .isEqualTo(shop.after(List.of("sale", "debt", "other", "release")));
     }
 
     @Test

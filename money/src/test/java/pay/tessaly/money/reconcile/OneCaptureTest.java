@@ -260,6 +260,20 @@ class OneCaptureTest {
                 .isEqualTo(isLeft);
     }
 
+    /** A win of 1,000 of the open dispute may have come first, and would be taken for the new one's. */
+    @ParameterizedTest
+    @CsvSource({"0, false", "1000, false", "2000, true"})
+    void aDisputeThatCouldTakeAnothersWinIsLeftToTheFeed(long open, boolean isLeft) {
+        shop.settle(Kind.CAPTURE, "", Result.SUCCEEDED);
+        if (open > 0) {
+            tell(Movement.Type.CHARGEBACK, open);
+        }
+
+        var next = new Movement("next", Movement.Type.CHARGEBACK, "USD", 1000, "CAPTURE-");
+        assertThat(shop.books().needsFeed(next, new OperationRef(Kind.CAPTURE, "c", "", 1)))
+                .isEqualTo(isLeft);
+    }
+
     /** The two stories leave the gateway with the same record, if the refund is refused there or never sent. */
     @Test
     void aRefundThatLeavesNoTraceChangesTheShares() {
