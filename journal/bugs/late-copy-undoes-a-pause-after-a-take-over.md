@@ -1,6 +1,6 @@
 # late-copy-undoes-a-pause-after-a-take-over
 
-**Found by** a model-run test on real processes. **Fixed,** but for the case below.
+**Found by** a model-run test on real processes. **Fixed.**
 
 **How it showed.** A call to resume payouts was held up. An operator paused them again, and the cluster was taken over. The late copy then got 200, and payouts were open.
 
@@ -8,6 +8,6 @@
 
 **Fix.** It begins at the next billion above its copy's version, and counts every earlier version as late for every subject. One above the copy's wouldn't do, since a lost cluster went on after its backup.
 
-**Left.** The archive doesn't keep the ids of recent changes. A caller whose change was made, who lost the answer and who still waits after the take-over gets 412, sends the call with the new version, and makes it a second time.
+A caller who still waited could [go on with the new version](followed-412-undoes-a-pause-after-a-take-over.md), which has its own fix.
 
 **Test.** `VersionsAfterRestoreTest`.

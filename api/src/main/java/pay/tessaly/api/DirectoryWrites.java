@@ -168,7 +168,7 @@ public record DirectoryWrites(Exchange exchange, @Nullable String subject, Strin
                     if (!isFenced || !body.flag()) {
                         then.accept(body);
                     } else if (callersVersion().isPresent()) {
-                        throw Problem.oldSettings(body.number());
+                        throw SeenVersion.tooOld(exchange, seenVersion(), body.number());
                     } else {
                         ifBehind.accept(body.number());
                     }

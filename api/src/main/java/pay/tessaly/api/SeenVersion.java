@@ -2,6 +2,7 @@ package pay.tessaly.api;
 
 import java.util.OptionalLong;
 import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.cluster.directory.Refounding;
 
 /**
  * The version of the settings by which a caller dates an administrative change. The directory turns the change down if another
@@ -23,6 +24,16 @@ public final class SeenVersion {
             throw Problem.invalid("Tpay-Settings-Version", "must be 0, or one that the cluster gave");
         }
         return OptionalLong.of(Long.parseLong(given));
+    }
+
+    /** A lost cluster may have made the change, and its successor can't tell. So that caller is offered no version to go on with. */
+    static Problem tooOld(Exchange exchange, long seen, long present) {
+        return seen != NONE_YET && Refounding.isOfLostCluster(seen, exchange.placement())
+                ? new Problem(
+                        412,
+                        "settings_restored",
+                        "the cluster was restored since this call began, and may have made it already; read the setting, and make a new call if you still want the change")
+                : Problem.oldSettings(present);
     }
 
     public static boolean isMissing(Exchange exchange) {

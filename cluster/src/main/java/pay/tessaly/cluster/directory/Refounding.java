@@ -66,6 +66,11 @@ public final class Refounding {
                 .at(ClusterLevel.at(FeatureLevel.LATEST));
     }
 
+    /** Whether a caller got this version from a cluster that the present one has replaced. */
+    public static boolean isOfLostCluster(long version, Placement present) {
+        return version / VERSIONS_OF_A_CLUSTER < present.version() / VERSIONS_OF_A_CLUSTER;
+    }
+
     /** As many as before, unless there are too few nodes for five. */
     private static Founding.Replicas replicasLike(Placement old, List<Member> members) {
         boolean hasRoom = old.kinds().stream()

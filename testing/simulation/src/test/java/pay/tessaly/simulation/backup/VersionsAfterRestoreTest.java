@@ -7,6 +7,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
+import pay.tessaly.http.Response;
 import pay.tessaly.simulation.world.Client;
 
 /** An administrative call that the lost cluster dated is late at its successor. */
@@ -26,15 +27,16 @@ class VersionsAfterRestoreTest {
         shop.call("POST", "/v1/intake/payouts/pause", "");
 
         Headers dated = Headers.of("authorization", "Bearer " + Client.ADMIN_KEY, "tpay-settings-version", version);
-        List<Integer> statuses = new ArrayList<>();
+        List<Response> answers = new ArrayList<>();
         shop.world
                 .anyMachine()
-                .handle(
-                        new Request("POST", "/v1/intake/payouts/resume", dated, new byte[0]),
-                        answer -> statuses.add(answer.status()));
+                .handle(new Request("POST", "/v1/intake/payouts/resume", dated, new byte[0]), answers::add);
         shop.world.time().passMs(5000);
 
-        assertThat(statuses).containsExactly(412);
+        assertThat(answers).extracting(Response::status).containsExactly(412);
+        assertThat(answers.getFirst().headers().get("tpay-settings-version"))
+                .as("a version that a client would go on with")
+                .isNull();
         assertThat(shop.call("GET", "/v1/intake", "").text("payouts")).isEqualTo("paused");
     }
 }
