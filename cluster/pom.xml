@@ -18,6 +18,10 @@
       <artifactId>tessaly-base</artifactId>
     </dependency>
     <dependency>
+      <groupId>pay.tessaly</groupId>
+      <artifactId>tessaly-http</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.microraft</groupId>
       <artifactId>microraft</artifactId>
     </dependency>

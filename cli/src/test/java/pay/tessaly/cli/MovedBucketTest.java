@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.net.Authenticator;
 import java.net.InetSocketAddress;
 import java.net.ProxySelector;
 import java.util.List;
@@ -29,7 +28,6 @@ class MovedBucketTest {
     void stop() {
         server.stop(0);
         ProxySelector.setDefault(standard);
-        Authenticator.setDefault(null);
     }
 
     /** The limit is below a connection's greatest age, which would also end it. */

@@ -25,11 +25,11 @@ public final class RootCommand {
 
     private RootCommand() {}
 
-    /** Applies the environment's proxies and certificate authority. Exits if they or the arguments are unusable. */
+    /** Applies the environment's proxies and certificate authority. Exits if that authority or the arguments are unusable. */
     public static void prepareProcess(String[] arguments) {
         requireReadable(arguments);
         Hosts.followDnsChanges();
-        useProxies();
+        Proxies.install(System.getenv());
         trustAuthority();
     }
 
@@ -50,15 +50,6 @@ public final class RootCommand {
             System.err.println("tpay: an argument isn't text in this locale's encoding, "
                     + System.getProperty("native.encoding") + "; set LC_ALL, as to C.UTF-8");
             System.exit(CommandLine.ExitCode.USAGE);
-        }
-    }
-
-    private static void useProxies() {
-        try {
-            Proxies.install(System.getenv());
-        } catch (IllegalArgumentException wrong) {
-            System.err.println("tpay: " + wrong.getMessage());
-            System.exit(1);
         }
     }
 

@@ -16,12 +16,8 @@ import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeTimeoutException;
 import io.netty.util.concurrent.Promise;
-import java.net.Authenticator;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.PasswordAuthentication;
-import java.net.Proxy;
-import java.net.ProxySelector;
 import java.net.URI;
 import java.net.UnknownHostException;
 import java.nio.channels.ClosedChannelException;
@@ -31,7 +27,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Opens connections to one server: name look-up, TCP, a tunnel if the JVM names a proxy, then TLS. */
+/** Opens connections to one server: name look-up, TCP, a tunnel if {@link Proxies} names one, then TLS. */
 final class Dialer {
     private static final long SLOW_HANDSHAKE_MS_MAX = 12_000;
 
@@ -55,8 +51,8 @@ final class Dialer {
 
     private final Addresses addresses;
 
-    /** Null if the server is dialled directly. */
-    private @Nullable InetSocketAddress proxy;
+    /** As of the last look-up. It is null if the server is dialled directly. */
+    private @Nullable ProxyServer proxy;
 
     /** It follows the last handshake, or a server that is always slower would never be reached. */
     private long handshakeMs;
@@ -71,10 +67,6 @@ final class Dialer {
             OpenFiles budget,
             Addresses addresses) {
         this.addresses = addresses;
-        Proxy chosen = ProxySelector.getDefault()
-                .select(URI.create(origin.scheme() + "://" + origin.authority()))
-                .getFirst();
-        proxy = chosen.type() == Proxy.Type.HTTP ? (InetSocketAddress) chosen.address() : null;
         files = budget.holderFor(origin.authority() + origin.pathPrefix());
         this.timeoutMs = timeoutMs;
         handshakeMs = timeoutMs;
@@ -95,7 +87,6 @@ final class Dialer {
     /** From now on it dials this, in plain text, whatever the origin is. */
     void divertTo(DomainSocketAddress socket) {
         domainSocket = socket;
-        proxy = null;
     }
 
     /** Calls one of the two back later, on the loop. */
@@ -109,7 +100,13 @@ final class Dialer {
 
     /** Gives the addresses that a new connection would try, in that order. Behind a proxy they are the proxy's, which looks the server up itself. */
     void lookUp(Consumer<List<InetAddress>> onFound, Consumer<Throwable> onFailure) {
-        String host = proxy == null ? origin.host() : proxy.getHostString();
+        try {
+            proxy = Proxies.toward(URI.create(origin.scheme() + "://" + origin.authority()));
+        } catch (IllegalArgumentException unusable) {
+            loop.execute(() -> onFailure.accept(unusable));
+            return;
+        }
+        String host = proxy == null ? origin.host() : proxy.host();
         Promise<InetAddress[]> found = loop.newPromise();
         found.addListener(_ -> {
             if (found.isSuccess()) {
@@ -161,13 +158,11 @@ final class Dialer {
         });
     }
 
-    private HttpProxyHandler tunnel(InetSocketAddress named, InetAddress address) {
-        var at = new InetSocketAddress(address, named.getPort());
-        PasswordAuthentication login = Authenticator.requestPasswordAuthentication(
-                named.getHostString(), null, named.getPort(), "http", null, "basic");
-        HttpProxyHandler tunnel = login == null
-                ? new HttpProxyHandler(at)
-                : new HttpProxyHandler(at, login.getUserName(), new String(login.getPassword()));
+    private HttpProxyHandler tunnel(ProxyServer named, InetAddress address) {
+        var at = new InetSocketAddress(address, named.port());
+        ProxyServer.Login login = named.login();
+        HttpProxyHandler tunnel =
+                login == null ? new HttpProxyHandler(at) : new HttpProxyHandler(at, login.user(), login.password());
         tunnel.setConnectTimeoutMillis(timeoutMs);
         return tunnel;
     }

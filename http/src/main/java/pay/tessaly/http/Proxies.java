@@ -1,56 +1,55 @@
 package pay.tessaly.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.handler.ipfilter.IpFilterRuleType;
 import io.netty.handler.ipfilter.IpSubnetFilterRule;
 import io.netty.util.NetUtil;
 import java.io.IOException;
-import java.net.Authenticator;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.PasswordAuthentication;
 import java.net.Proxy;
 import java.net.ProxySelector;
 import java.net.SocketAddress;
 import java.net.URI;
-import java.net.URLDecoder;
+import java.net.http.HttpRequest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Adds {@code HTTP_PROXY}, {@code HTTPS_PROXY} and {@code NO_PROXY} to the JVM's choice of a proxy, which knows only its own
- * properties. Those come first. Every client in the process asks the JVM, so all follow one rule.
+ * Chooses the proxy for every HTTP client of the process. It adds {@code HTTP_PROXY}, {@code HTTPS_PROXY} and {@code NO_PROXY} to the
+ * JVM's own properties, which come first.
+ *
+ * <p>Other programs read the same variables, and may understand more, such as SOCKS. So a proxy that this one can't use fails only the
+ * calls that are meant for it. They never go around it.
  */
 public final class Proxies extends ProxySelector {
     private static final String LOOPBACK = "localhost,127.0.0.0/8,::1";
-    private static final Pattern PROXY_URL =
-            Pattern.compile("(?i)(?:http://)?(?:([^:/]*):(?!//)(.*)@)?(\\[[^]]*]|[^:/@]*)(:[0-9]+)?/?");
-
-    private record Setting(
-            InetSocketAddress address, @Nullable PasswordAuthentication login) {}
 
     private final ProxySelector ofProperties;
-    private final Map<String, Setting> byScheme = new HashMap<>();
+    private final Map<String, ProxyServer> byScheme = new HashMap<>();
+    private final Map<String, String> problemsByScheme = new TreeMap<>();
     private final List<Predicate<Origin>> exceptions;
 
-    /** @throws IllegalArgumentException which names the variable, but not its value, since that may hold a password */
     Proxies(Map<String, String> environment, ProxySelector ofProperties) {
         this.ofProperties = ofProperties;
         for (String scheme : List.of("http", "https")) {
             String url = variable(environment, scheme + "_proxy");
-            if (!url.isEmpty()) {
-                byScheme.put(scheme, parse(scheme.toUpperCase(Locale.ROOT) + "_PROXY", url));
+            try {
+                if (!url.isEmpty() && System.getProperty(scheme + ".proxyHost") == null) {
+                    byScheme.put(scheme, ProxyServer.parse(scheme.toUpperCase(Locale.ROOT) + "_PROXY", url));
+                }
+            } catch (IllegalArgumentException unusable) {
+                problemsByScheme.put(scheme, String.valueOf(unusable.getMessage()));
             }
         }
-        String listed = byScheme.isEmpty() ? "" : LOOPBACK + ',' + variable(environment, "no_proxy");
+        String listed = byScheme.isEmpty() && problemsByScheme.isEmpty()
+                ? ""
+                : LOOPBACK + ',' + variable(environment, "no_proxy");
         exceptions = Pattern.compile("[^,\\s]+")
                 .matcher(listed.toLowerCase(Locale.ROOT))
                 .results()
@@ -58,39 +57,72 @@ public final class Proxies extends ProxySelector {
                 .toList();
     }
 
-    /** @throws IllegalArgumentException if a variable can't be understood */
     public static void install(Map<String, String> environment) {
-        Proxies proxies = new Proxies(environment, ProxySelector.getDefault());
-        ProxySelector.setDefault(proxies);
-        Authenticator.setDefault(proxies.logins());
+        // The JDK's client would otherwise withhold the proxy's password from a tunnel.
+        System.setProperty("jdk.http.auth.tunneling.disabledSchemes", "");
+        ProxySelector.setDefault(new Proxies(environment, ProxySelector.getDefault()));
     }
 
-    /** Gives a proxy's own user and password, and nobody else's. */
-    Authenticator logins() {
-        return new Authenticator() {
-            @Override
-            protected @Nullable PasswordAuthentication getPasswordAuthentication() {
-                var asked = InetSocketAddress.createUnresolved(getRequestingHost(), getRequestingPort());
-                return byScheme.values().stream()
-                        .filter(setting -> setting.address.equals(asked))
-                        .flatMap(setting -> Stream.ofNullable(setting.login))
-                        .findFirst()
-                        .orElse(null);
-            }
-        };
+    /** One sentence for each variable that names an unusable proxy. */
+    public static List<String> problems() {
+        return getDefault() instanceof Proxies installed ? List.copyOf(installed.problemsByScheme.values()) : List.of();
+    }
+
+    /**
+     * Gives null if the URL is called directly.
+     *
+     * @throws IllegalArgumentException if its proxy is unusable
+     */
+    public static @Nullable ProxyServer toward(URI url) {
+        ProxySelector selector = getDefault();
+        if (selector instanceof Proxies installed && installed.decides(url)) {
+            return installed.byVariables(url);
+        }
+        Proxy chosen = selector.select(url).getFirst();
+        return chosen.type() == Proxy.Type.HTTP && chosen.address() instanceof InetSocketAddress at
+                ? new ProxyServer(at.getHostString(), at.getPort(), null)
+                : null;
+    }
+
+    /**
+     * For the JDK's client, which finds the proxy by itself, but not its password.
+     *
+     * @throws IllegalArgumentException if the proxy is unusable
+     */
+    public static HttpRequest.Builder address(HttpRequest.Builder request, URI url) {
+        ProxyServer proxy = toward(url);
+        if (proxy != null && proxy.login() != null) {
+            request.header("Proxy-Authorization", proxy.login().header());
+        }
+        return request.uri(url);
     }
 
     @Override
-    public List<Proxy> select(URI uri) {
-        Setting setting = byScheme.get(uri.getScheme());
-        if (setting == null || System.getProperty(uri.getScheme() + ".proxyHost") != null) {
-            return ofProperties.select(uri);
+    public List<Proxy> select(URI url) {
+        if (!decides(url)) {
+            return ofProperties.select(url);
         }
-        Origin origin = Origin.of(uri);
+        ProxyServer proxy = byVariables(url);
         return List.of(
-                exceptions.stream().anyMatch(exception -> exception.test(origin))
+                proxy == null
                         ? Proxy.NO_PROXY
-                        : new Proxy(Proxy.Type.HTTP, setting.address));
+                        : new Proxy(Proxy.Type.HTTP, InetSocketAddress.createUnresolved(proxy.host(), proxy.port())));
+    }
+
+    private boolean decides(URI url) {
+        return byScheme.containsKey(url.getScheme()) || problemsByScheme.containsKey(url.getScheme());
+    }
+
+    private @Nullable ProxyServer byVariables(URI url) {
+        Origin origin = Origin.of(url);
+        if (exceptions.stream().anyMatch(exception -> exception.test(origin))) {
+            return null;
+        }
+        String problem = problemsByScheme.get(url.getScheme());
+        if (problem != null) {
+            throw new IllegalArgumentException(problem);
+        }
+        return byScheme.get(url.getScheme());
     }
 
     @Override
@@ -104,30 +136,6 @@ public final class Proxies extends ProxySelector {
         return small.isEmpty()
                 ? environment.getOrDefault(name.toUpperCase(Locale.ROOT), "").strip()
                 : small;
-    }
-
-    private static Setting parse(String variable, String url) {
-        String form = variable + " must be a URL such as http://HOST:PORT or http://USER:PASSWORD@HOST:PORT";
-        Matcher parts = PROXY_URL.matcher(url);
-        Hosts.require(parts.matches(), form);
-        try {
-            int port = parts.group(4) == null
-                    ? 80
-                    : Integer.parseInt(parts.group(4).substring(1));
-            return new Setting(
-                    InetSocketAddress.createUnresolved(Hosts.toAscii(parts.group(3)), port),
-                    parts.group(1) == null
-                            ? null
-                            : new PasswordAuthentication(
-                                    decode(parts.group(1)),
-                                    decode(parts.group(2)).toCharArray()));
-        } catch (IllegalArgumentException wrong) {
-            throw new IllegalArgumentException(form, wrong);
-        }
-    }
-
-    private static String decode(String text) {
-        return URLDecoder.decode(text.replace("+", "%2B"), UTF_8);
     }
 
     /** An entry is {@code *}, a range of addresses, or an address or a domain with an optional port. No name is looked up for it. */
@@ -153,6 +161,7 @@ public final class Proxies extends ProxySelector {
                 .endsWith(suffix);
     }
 
+    /** As in curl, an entry that is no range matches nothing. Docker, for one, lists the path of its socket. */
     private static Predicate<Origin> range(String entry) {
         String[] parts = entry.split("/", 2);
         try {
@@ -161,9 +170,8 @@ public final class Proxies extends ProxySelector {
             return origin -> isAddress(origin.host())
                     && InetAddress.ofLiteral(origin.host()).getClass().equals(first.getClass())
                     && range.matches(new InetSocketAddress(InetAddress.ofLiteral(origin.host()), 0));
-        } catch (IllegalArgumentException wrong) {
-            throw new IllegalArgumentException(
-                    "NO_PROXY has " + entry + ", which is no range of addresses such as 10.0.0.0/8", wrong);
+        } catch (IllegalArgumentException _) {
+            return _ -> false;
         }
     }
 

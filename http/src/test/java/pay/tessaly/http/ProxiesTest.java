@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.ssl.SslContextBuilder;
-import java.net.Authenticator;
 import java.net.InetSocketAddress;
 import java.net.Proxy;
 import java.net.ProxySelector;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,7 +25,6 @@ class ProxiesTest {
     @AfterEach
     void restore() {
         ProxySelector.setDefault(standard);
-        Authenticator.setDefault(null);
     }
 
     private static Response get(Fixture fixture, HttpClient client) {
@@ -79,6 +78,16 @@ class ProxiesTest {
         }
     }
 
+    @Test
+    void soDoesAnUnusableProxy() throws Exception {
+        try (var fixture = new Fixture()) {
+            Proxies.install(Map.of("http_proxy", "socks5://127.0.0.1:1080"));
+            var client = new HttpClient(fixture.clientLoop, URI.create("http://outside.test"), null, Protocol.HTTP_1_1);
+
+            assertThat(get(fixture, client)).isSameAs(Response.NOT_SENT);
+        }
+    }
+
     @ParameterizedTest
     @CsvSource({
         "https://pay.test, '', HTTP",
@@ -93,6 +102,8 @@ class ProxiesTest {
         "https://repay.test, pay.test, HTTP",
         "https://pay.test, pay.test:443, DIRECT",
         "https://pay.test:444, pay.test:443, HTTP",
+        "https://pay.test, '/var/run/docker.sock,pay.test', DIRECT",
+        "https://pay.test, '/var/run/docker.sock,10.0.0.0/33', HTTP",
         "https://10.1.2.3, 10.0.0.0/8, DIRECT",
         "https://11.1.2.3, 'fd00::/8,10.0.0.0/8', HTTP",
         "https://[fd00::1], '10.0.0.0/8,fd00::/8', DIRECT"
@@ -115,8 +126,13 @@ class ProxiesTest {
 
     @ParameterizedTest
     @ValueSource(strings = {"socks5://u:hunter2@proxy.test:1080", "https://proxy.test", "u:hunter2@proxy.test:99999"})
-    void anUnusableProxyIsNamedWithoutItsPassword(String url) {
-        assertThatThrownBy(() -> new Proxies(Map.of("HTTPS_PROXY", url), standard))
+    void anUnusableProxyFailsOnlyItsOwnCalls(String url) {
+        Proxies.install(Map.of("HTTPS_PROXY", url, "NO_PROXY", "shop.test"));
+
+        assertThat(Stream.of("https://localhost", "https://shop.test", "http://pay.test"))
+                .allMatch(direct -> Proxies.toward(URI.create(direct)) == null);
+        assertThat(Proxies.problems()).hasSize(1);
+        assertThatThrownBy(() -> Proxies.toward(URI.create("https://pay.test")))
                 .hasMessageStartingWith("HTTPS_PROXY must be")
                 .hasMessageNotContaining("hunter2");
     }

@@ -1,13 +1,16 @@
 package pay.tessaly.cli.local;
 
 import java.io.IOException;
+import java.net.ConnectException;
 import java.net.URI;
+import java.net.UnknownHostException;
 import java.net.http.HttpClient;
 import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.channels.UnresolvedAddressException;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
@@ -21,6 +24,7 @@ import javax.net.ssl.SSLContext;
 import pay.tessaly.client.CallMarks;
 import pay.tessaly.client.NodeUrls;
 import pay.tessaly.client.Reply;
+import pay.tessaly.http.Proxies;
 import pay.tessaly.http.Trust;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -111,8 +115,7 @@ public final class AdminClient {
                 .header("Content-Type", "application/json")
                 .method(method, json.isEmpty() ? BodyPublishers.noBody() : BodyPublishers.ofString(json));
         try {
-            HttpResponse<byte[]> response =
-                    http().send(request.uri(NodeUrls.toCall(base + path)).build(), BodyHandlers.ofByteArray());
+            HttpResponse<byte[]> response = http().send(addressed(request, path), BodyHandlers.ofByteArray());
             if (response.statusCode() == 200
                     && response.headers().allValues("content-type").contains("application/octet-stream")
                     && path.contains("format=binary")) {
@@ -125,15 +128,35 @@ public final class AdminClient {
                     ? new Answer(0, reply.detail())
                     : new Answer(reply.status(), reply.text(), reply.headers());
         } catch (IOException e) {
-            if (Stream.<Throwable>iterate(e, Objects::nonNull, Throwable::getCause)
-                    .anyMatch(CertificateException.class::isInstance)) {
+            if (hasCause(e, CertificateException.class)) {
                 throw new CommandFailure(
                         "TLS with " + url + " failed; if its authority is private, set " + Trust.VARIABLE
                                 + " to its ca.crt (" + e.getMessage() + ")",
                         e);
             }
-            return new Answer(0, "no answer from " + url + " (" + e + ")");
+            return new Answer(0, "no answer from " + url + " (" + inWords(e) + ")");
         }
+    }
+
+    private HttpRequest addressed(HttpRequest.Builder request, String path) throws UnknownHostException {
+        URI target = NodeUrls.toCall(base + path);
+        try {
+            return Proxies.address(request, target).build();
+        } catch (IllegalArgumentException unusable) {
+            throw new CommandFailure(url + " can't be called: " + unusable.getMessage(), unusable);
+        }
+    }
+
+    /** The JDK gives these two no message. */
+    private static String inWords(IOException failure) {
+        if (!(failure instanceof ConnectException) || failure.getMessage() != null) {
+            return failure.toString();
+        }
+        return hasCause(failure, UnresolvedAddressException.class) ? "the name is unknown" : "it takes no connections";
+    }
+
+    private static boolean hasCause(Throwable failure, Class<? extends Throwable> kind) {
+        return Stream.iterate(failure, Objects::nonNull, Throwable::getCause).anyMatch(kind::isInstance);
     }
 
     /** Ends all calls that are under way. A later call connects again. */

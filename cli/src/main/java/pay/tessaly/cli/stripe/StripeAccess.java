@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import pay.tessaly.cli.local.CommandFailure;
 import pay.tessaly.http.HttpDates;
+import pay.tessaly.http.Proxies;
 import pay.tessaly.stripe.StripeSettings;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.JsonNode;
@@ -47,8 +48,8 @@ final class StripeAccess implements Closeable {
      * @param note what the transcript says of it
      */
     CompletableFuture<HttpResponse<String>> send(String target, String idempotencyKey, String form, String note) {
-        HttpRequest.Builder request = HttpRequest.newBuilder(
-                        URI.create(url.toString().replaceFirst("/+$", "") + target))
+        HttpRequest.Builder request = Proxies.address(
+                        HttpRequest.newBuilder(), URI.create(url.toString().replaceFirst("/+$", "") + target))
                 .timeout(TIMEOUT)
                 .header("Authorization", "Bearer " + key)
                 .header("Stripe-Version", StripeSettings.API_VERSION);

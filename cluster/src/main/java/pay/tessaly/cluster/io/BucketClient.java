@@ -1,12 +1,6 @@
 package pay.tessaly.cluster.io;
 
 import java.io.IOException;
-import java.net.Authenticator;
-import java.net.InetSocketAddress;
-import java.net.PasswordAuthentication;
-import java.net.Proxy;
-import java.net.ProxySelector;
-import java.net.URI;
 import java.time.Duration;
 import java.util.Map;
 import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
@@ -25,7 +19,7 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 
 /**
- * The SDK's client for one bucket. It calls only the endpoint that it is given, or the JVM's proxy for that: the SDK's searches for
+ * The SDK's client for one bucket. It calls only the endpoint that it is given, or the proxy for that: the SDK's searches for
  * credentials, a region and profiles are all left out, and with them its calls to a metadata service.
  */
 final class BucketClient {
@@ -80,28 +74,15 @@ final class BucketClient {
                             .expectContinueEnabled(false)
                             // The JVM's default context has the authorities that the operator has added.
                             .tlsSocketStrategy(DefaultClientTlsStrategy.createSystemDefault())
-                            .proxyConfiguration(proxy()))
+                            .httpRoutePlanner(new BucketRoutes(address.endpoint()))
+                            // The SDK's own reading of the variables knows no loopback, ranges or domains.
+                            .proxyConfiguration(ProxyConfiguration.builder()
+                                    .useEnvironmentVariableValues(false)
+                                    .useSystemPropertyValues(false)
+                                    .build()))
                     .build();
         }
         return client;
-    }
-
-    /** The SDK's own reading of the variables makes no exception for loopback, and knows no ranges or domains in {@code NO_PROXY}. */
-    private ProxyConfiguration proxy() {
-        var proxy =
-                ProxyConfiguration.builder().useEnvironmentVariableValues(false).useSystemPropertyValues(false);
-        Proxy chosen = ProxySelector.getDefault().select(address.endpoint()).getFirst();
-        if (chosen.type() == Proxy.Type.HTTP && chosen.address() instanceof InetSocketAddress at) {
-            proxy.endpoint(URI.create("http://" + at.getHostString() + ':' + at.getPort()));
-            PasswordAuthentication login = Authenticator.requestPasswordAuthentication(
-                    at.getHostString(), null, at.getPort(), "http", null, "basic");
-            if (login != null) {
-                proxy.username(login.getUserName())
-                        .password(new String(login.getPassword()))
-                        .preemptiveBasicAuthenticationEnabled(true);
-            }
-        }
-        return proxy.build();
     }
 
     private String variable(String name) throws IOException {
