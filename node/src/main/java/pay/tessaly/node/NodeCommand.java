@@ -44,6 +44,7 @@ import pay.tessaly.http.HttpServer;
 import pay.tessaly.http.Identity;
 import pay.tessaly.http.OpenFiles;
 import pay.tessaly.http.Protocol;
+import pay.tessaly.http.Proxies;
 import pay.tessaly.http.ReloadingSslContext;
 import picocli.CommandLine.Mixin;
 
@@ -90,7 +91,8 @@ public abstract class NodeCommand implements Callable<Integer> {
         Security.setProperty("networkaddress.cache.ttl", "1");
         Security.setProperty("networkaddress.cache.negative.ttl", "1");
         ServerConfig config = options.config();
-        SpanExport.Collector collector = options.collector();
+        Collector collector = options.collector();
+        Proxies.problems().forEach(problem -> LOG.error("every call that needs this proxy will fail: {}", problem));
         NativeLibraries.load();
         Identity clients = options.towardsClients();
         Identity peers = options.towardsPeers();

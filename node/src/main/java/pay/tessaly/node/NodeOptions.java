@@ -220,13 +220,14 @@ final class NodeOptions {
                 .stream().map(url -> read("--gateway", url, WebUrls::parseBase)).toList();
     }
 
-    SpanExport.@Nullable Collector collector() {
+    @Nullable
+    Collector collector() {
         if (otlpUrl.isBlank()) {
             return null;
         }
         URI url = read("--otlp-url", otlpUrl, WebUrls::parseBase);
         requirePrivate("--otlp-url", url);
-        return SpanExport.Collector.of(url, System.getenv().getOrDefault(SpanExport.HEADERS_VARIABLE, ""));
+        return Collector.of(url, System.getenv().getOrDefault(Collector.HEADERS_VARIABLE, ""));
     }
 
     private void requirePrivate(String flag, URI url) {
