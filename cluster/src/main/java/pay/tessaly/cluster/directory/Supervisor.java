@@ -126,10 +126,15 @@ final class Supervisor implements LeaderRole {
                 out.raw(news, 0, news.length).number(directory.placement().version()));
     }
 
-    /** A node that was removed and forgotten stays out until it is started on an empty folder. */
+    /**
+     * A node that was removed and forgotten stays out until it is started on an empty folder. A newcomer under the name of one that is
+     * still listed goes unheard, so that the name falls silent and is forgotten. Admitting it at once would let in the removed node
+     * itself, by a late copy of its first heartbeat.
+     */
     private boolean isShutOut(DirectoryQuery.Heartbeat heartbeat) {
-        return !heartbeat.mayJoin()
-                && directory.placement().member(heartbeat.member().name()) == null;
+        Placement now = directory.placement();
+        Member listed = now.member(heartbeat.member().name());
+        return listed == null ? !heartbeat.mayJoin() : heartbeat.mayJoin() && hasLeft(listed, now.shards());
     }
 
     /** A new leader mustn't take a node for silent only because it hasn't heard from it yet. */
@@ -226,9 +231,11 @@ final class Supervisor implements LeaderRole {
 
     /** A removed node stays listed while it runs, so that the operator sees that it has yet to be stopped. */
     private boolean mayForget(Member member, List<Shard> shards) {
+        return roster.isComplete() && !roster.of(member.name()).isAlive() && hasLeft(member, shards);
+    }
+
+    private static boolean hasLeft(Member member, List<Shard> shards) {
         return member.state() == Member.State.REMOVED
-                && roster.isComplete()
-                && !roster.of(member.name()).isAlive()
                 && shards.stream().noneMatch(shard -> shard.involves(member.name()));
     }
 

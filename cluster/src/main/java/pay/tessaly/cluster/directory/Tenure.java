@@ -2,7 +2,9 @@ package pay.tessaly.cluster.directory;
 
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Disk;
+import pay.tessaly.cluster.placement.Member;
 import pay.tessaly.cluster.placement.Placement;
 
 /**
@@ -30,9 +32,14 @@ final class Tenure {
         hasBeenMember = isSaved;
     }
 
-    /** @param saved the placement that the folder had when the node started */
+    /**
+     * A folder of 0.6.0 has no such file, so even its removal counts.
+     *
+     * @param saved the placement that the folder had when the node started
+     */
     void resume(Placement saved) {
-        hasBeenMember |= saved.isFounded() && saved.member(name) != null;
+        hasBeenMember |= saved.isFounded()
+                && (saved.featureLevel().atLeast(FeatureLevel.V0_7) ? admits(saved) : saved.member(name) != null);
     }
 
     void onDirectory(long version) {
@@ -41,11 +48,17 @@ final class Tenure {
 
     /** A placement from before the directory's first answer may list the name for another folder. */
     boolean mayJoin(@Nullable Placement newest) {
-        hasBeenMember |= newest != null && newest.member(name) != null && newest.version() >= directoryVersion;
+        hasBeenMember |= newest != null && admits(newest) && newest.version() >= directoryVersion;
         if (hasBeenMember && !isSaved) {
             isSaved = true;
             worker.execute(() -> disk.replace(FILE, new byte[0]));
         }
         return !hasBeenMember;
+    }
+
+    /** A folder that has only ever seen its name as removed came after the one that was removed. */
+    private boolean admits(Placement placement) {
+        Member listed = placement.member(name);
+        return listed != null && listed.state() != Member.State.REMOVED;
     }
 }
