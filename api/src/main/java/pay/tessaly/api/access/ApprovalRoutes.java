@@ -192,6 +192,7 @@ public record ApprovalRoutes(Map<String, Route> guarded) {
         SavedRequest request = approval.request();
         json.writeStringProperty("id", request.id())
                 .writeStringProperty("status", Json.name(approval.status()))
+                .writeNumberProperty("version", approval.version())
                 .writeStringProperty("cause", Json.name(approval.cause()));
         Json.optional(json, "currency", request.currency());
         if (request.amount() != 0) {

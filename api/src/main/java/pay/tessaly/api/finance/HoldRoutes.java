@@ -148,7 +148,8 @@ public record HoldRoutes(boolean forAll) {
 
     public static void show(Hold hold, JsonBuffer json) {
         json.writeStringProperty("id", hold.id())
-                .writeStringProperty("status", hold.released() ? "released" : "active");
+                .writeStringProperty("status", hold.released() ? "released" : "active")
+                .writeNumberProperty("version", hold.released() ? 2 : 1);
         Json.optional(json, "seller", hold.seller());
         json.writeStringProperty("reason", hold.reason())
                 .writeStringProperty("key", hold.keyName())

@@ -39,6 +39,7 @@ schemas:
     properties:
       id: {type: string}
       status: {type: string, enum: [awaiting_approval, approved, completed, failed, rejected, expired], description: "It is `approved` while the request is being made, and `completed` once that is saved. A payout may still fail afterwards."}
+      version: {type: integer, format: int64, description: It rises with every change.}
       cause: {type: string, enum: [approval_above, daily_amount, unbounded]}
       currency: {$ref: Currency}
       amount: {type: integer, format: int64, description: Left out if the request can let any amount be paid. Of a refund it is the platform's share.}

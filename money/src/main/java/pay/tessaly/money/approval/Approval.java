@@ -72,6 +72,17 @@ public record Approval(
         return createdAtMs;
     }
 
+    /** It rises with every change. A later round begins later, and under 0.7 a request that had failed could still complete. */
+    public long version() {
+        int step = switch (status) {
+            case AWAITING_APPROVAL -> 0;
+            case APPROVED -> 1;
+            case FAILED, REJECTED, EXPIRED -> 2;
+            case COMPLETED -> 3;
+        };
+        return 4 * round() + step;
+    }
+
     /** Under which its request is made. */
     public Permit permitFor(String subject) {
         return new Permit(subject, request.id() + '@' + round());
