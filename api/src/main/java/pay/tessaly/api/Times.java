@@ -5,6 +5,7 @@ import java.time.LocalDate;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.money.statement.Span;
 
 /** Dates and times in requests. A date is a day in UTC. */
@@ -37,6 +38,19 @@ public final class Times {
             throw Problem.invalid("to", "must be after from");
         }
         return timesMs;
+    }
+
+    /** A zone's name in either case, or an offset from UTC. With no name it is UTC. */
+    public static ZoneId zone(String field, @Nullable String name) {
+        try {
+            ZoneId zone = ZoneId.of(ZoneId.getAvailableZoneIds().stream()
+                    .filter(known -> known.equalsIgnoreCase(name))
+                    .findAny()
+                    .orElse(name == null ? "UTC" : name));
+            return zone.equals(ZoneOffset.UTC) ? ZoneId.of("UTC") : zone;
+        } catch (DateTimeException _) {
+            throw Problem.invalid(field, "must be a name such as Europe/Paris");
+        }
     }
 
     /** A time, or the start of a day. */

@@ -3,15 +3,11 @@ package pay.tessaly.api.finance;
 import static java.util.Objects.requireNonNull;
 
 import java.math.BigInteger;
-import java.time.DateTimeException;
-import java.time.ZoneId;
-import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Target;
@@ -40,19 +36,11 @@ final class LedgerSummary {
     LedgerSummary(Exchange exchange) {
         this.exchange = exchange;
         Target target = exchange.target();
-        period = Times.period(target, zone(target.parameter("time_zone")));
+        period = Times.period(target, Times.zone("time_zone", target.parameter("time_zone")));
         requireQuarterHour("from", period.from());
         requireQuarterHour("to", period.to());
         csv = Ledgers.isSecond(target, "format", "json", "csv");
         majorUnits = Csv.wantsMajorUnits(target, csv);
-    }
-
-    private static ZoneId zone(@Nullable String name) {
-        try {
-            return name == null ? ZoneOffset.UTC : ZoneId.of(name);
-        } catch (DateTimeException _) {
-            throw Problem.invalid("time_zone", "must be a name such as Europe/Berlin");
-        }
     }
 
     /** The ends of an open period aren't any either. */

@@ -200,18 +200,24 @@ public final class RunRoutes {
 
         Fields body = exchange.body(
                 Set.of("currency", "minimum", "gateway", "group", "every_s", "first_at", "cron", "time_zone"));
-        FinanceCommand.AddSchedule add = ScheduleFields.read(exchange, id, body, terms(exchange, body));
-        Schedule.Plan plan = add.plan();
+        Schedule.Plan plan = ScheduleFields.read(exchange, body, terms(exchange, body));
         new RulesForNew(exchange, Ledgers.home(exchange), new Query.OfFinance(Subject.SCHEDULE.of(id)))
                 .check(
                         () -> {
                             new CardCheck(exchange).newlyChecked("id", id);
+                            ScheduleFields.requireClearCron(body);
                             requireTimesIfRestored(exchange, body);
                             requirePayer(exchange, plan.terms());
                         },
-                        _ -> true,
-                        () -> onceAllowed(
-                                exchange, Subject.SCHEDULE.of(id), plan.terms(), () -> writeSchedule(exchange, add)));
+                        saved -> Schedule.read(saved).plan().cron().equals(plan.cron()),
+                        () -> {
+                            FinanceCommand.AddSchedule add = ScheduleFields.toAdd(exchange, id, plan);
+                            onceAllowed(
+                                    exchange,
+                                    Subject.SCHEDULE.of(id),
+                                    plan.terms(),
+                                    () -> writeSchedule(exchange, add));
+                        });
     }
 
     /** Counted from now, a schedule of the lost cluster's would get other times, and its pending payouts wouldn't be found. */

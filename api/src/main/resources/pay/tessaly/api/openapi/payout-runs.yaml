@@ -213,8 +213,8 @@ schemas:
       minimum: {$ref: Part}
       group: {$ref: PayoutGroup}
       every_s: {type: integer, minimum: 1, maximum: 31622400}
-      cron: {type: string, description: 'In place of every_s: minute, hour, day of the month, month and day of the week, as in `0 6 * * MON`.'}
-      time_zone: {type: string, description: "That of cron, such as Europe/Paris. The default is UTC."}
+      cron: {type: string, description: 'In place of every_s: minute, hour, day of the month, month and day of the week, as in `0 6 * * MON`. One of the two days must be `*`.'}
+      time_zone: {type: string, description: "That of cron, such as Europe/Paris or +05:30. The default is UTC."}
       first_at: {type: string, description: A time or a UTC day. The default is one interval from now.}
       gateway: {type: string, description: "The one that pays every seller. By default each is paid by one that has the money."}
   PayoutSchedule:
@@ -248,6 +248,7 @@ schemas:
     properties:
       id: {$ref: Id}
       status: {type: string, enum: [active, released]}
+      version: {type: integer, format: int64, description: It rises with every change.}
       seller: {$ref: Id}
       reason: {$ref: Reason}
       key: {$ref: KeyName}

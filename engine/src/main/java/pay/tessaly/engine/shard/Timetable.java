@@ -13,6 +13,8 @@ import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneRules;
 import java.util.Optional;
 import java.util.function.LongUnaryOperator;
+import java.util.regex.Pattern;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.finance.Schedule;
 
 /**
@@ -25,13 +27,26 @@ public final class Timetable {
     /** More than any change of the clocks. */
     private static final Duration LONGEST_SHIFT = Duration.ofHours(3);
 
+    /** The library takes the name for 7, and would refuse the range as backward. */
+    private static final Pattern RANGE_FROM_SUNDAY = Pattern.compile("(?i)\\bSUN(?=-(?!SUN|0*7))");
+
     private final ExecutionTime local;
     private final ZoneId zone;
 
     /** @throws IllegalArgumentException if it isn't an expression of five fields */
     public Timetable(String cron, ZoneId zone) {
-        local = ExecutionTime.forCron(PARSER.parse(cron));
+        try {
+            local = ExecutionTime.forCron(
+                    PARSER.parse(RANGE_FROM_SUNDAY.matcher(cron).replaceAll("0")));
+        } catch (IndexOutOfBoundsException unevenAlternatives) {
+            throw new IllegalArgumentException(unevenAlternatives);
+        }
         this.zone = zone;
+    }
+
+    /** The level from which every node can read the expression. */
+    public static FeatureLevel since(String cron) {
+        return RANGE_FROM_SUNDAY.matcher(cron).find() ? FeatureLevel.V0_8 : FeatureLevel.V0_7;
     }
 
     public static Timetable of(Schedule.Plan plan) {

@@ -7,7 +7,6 @@ import java.time.ZoneId;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TimetableTest {
     private static final ZoneId PARIS = ZoneId.of("Europe/Paris");
@@ -32,11 +31,44 @@ class TimetableTest {
     }
 
     @Test
-    @ExpectedToFail(value = "cron-refuses-sunday-to-thursday", withExceptions = IllegalArgumentException.class)
     void aRangeOfDaysMayBeginOnSunday() {
         long fridayMs = Instant.parse("2027-01-08T12:00:00Z").toEpochMilli();
         assertThat(new Timetable("0 6 * * SUN-THU", PARIS).nextAfter(fridayMs))
                 .isEqualTo(Instant.parse("2027-01-10T05:00:00Z").toEpochMilli());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            0 6 */2 * MON          ; 2027-01-10T12:00:00Z ; 2027-01-11T05:00:00Z
+            0 6 */2 * MON          ; 2027-01-11T12:00:00Z ; 2027-01-13T05:00:00Z
+            0 6 * * SUN-SUN        ; 2027-01-10T12:00:00Z ; 2027-01-17T05:00:00Z
+            0 6 * * 1||0 7 * * 2   ; 2027-01-11T12:00:00Z ; 2027-01-12T06:00:00Z
+            """)
+    void whatOnlyASavedScheduleMayHaveRunsAsBefore(String cron, Instant after, Instant next) {
+        assertThat(CronRules.problemOf(cron)).isNotNull();
+        assertThat(new Timetable(cron, PARIS).nextAfter(after.toEpochMilli())).isEqualTo(next.toEpochMilli());
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            0 6 * * sun-thu/2,FRI  ; true
+            0 6 * * FRI-SUN        ; true
+            0 6 * * */2            ; true
+            0 6 * * 0/2            ; true
+            0 6 29 FEB *           ; true
+            0 6 30,31 2,12 *       ; true
+            0 6 31 */2 *           ; true
+            0 6 31 2,4 *           ; false
+            0 6 30-31 FEB *        ; false
+            0 6 1 * MON            ; false
+            0 6 * * 3,SUN-7        ; false
+            0 6 * * 1/2            ; false
+            0|1 6|7|8 * * *        ; false
+            0 6 * *                ; false
+            0 6 * * SAT-MON        ; false
+            """)
+    void aNewScheduleMustBeClear(String cron, boolean isTaken) {
+        assertThat(CronRules.problemOf(cron) == null).isEqualTo(isTaken);
     }
 
     @Test
