@@ -32,7 +32,7 @@ plant refuse-when-unsure faults:34 route/Router 'call.undecided > 0' false
 plant not-found-when-unsure overtaken-cancel:1 route/Router 'call.undecided > 1' false
 
 # A gateway that breaks its word.
-plant trust-any-500 broken-bounds gateway/HttpGateway 'HttpAnswers.isGatewaysOwnError(response.body())' true
+plant trust-any-500 broken-bounds gateway/HttpAnswers 'hasText(answer.body(), "code", "internal_error")' true
 plant believe-any-answer broken-bounds:12 gateway/HttpAnswers 'fingerprint.of(operation) == expected ?' 'true ?'
 plant new-key-unclosed faults:89 gateway/CallSafety 'return !bounds.canPayTwice();' 'return true;'
 plant expired-key-sent expired-keys:1 gateway/KeyBounds 'canPayTwice() && isInDoubt' false

@@ -29,6 +29,7 @@ record Api(Errand errand) {
 
     private static final Logger LOG = LoggerFactory.getLogger(Api.class);
     private static final List<Integer> REFUSALS = List.of(400, 402, 404);
+    private static final String KEY = "idempotency-key";
     private static final int LOCK_TRIES = 4;
     private static final long FIRST_LOCK_PAUSE_MS = 50;
 
@@ -36,8 +37,9 @@ record Api(Errand errand) {
      * A success, a 400, 402 or 404 that Stripe has explained, its own 500, or whatever else it has stored under the key.
      *
      * @param isStored whether Stripe has said that it is what the key gave before, and so what the key will always give
+     * @param namesKey whether it has the request's key. One that has another's is no answer
      */
-    record Answer(int status, JsonNode body, boolean isStored) {
+    record Answer(int status, JsonNode body, boolean isStored, boolean namesKey) {
         boolean is(String object) {
             return status == 200 && body.path("object").asString("").equals(object);
         }
@@ -81,7 +83,7 @@ record Api(Errand errand) {
                 VERSION,
                 "content-type",
                 "application/x-www-form-urlencoded",
-                "idempotency-key",
+                KEY,
                 key);
         send(new Request("POST", "/v1/" + path, headers, form.encoded().getBytes(UTF_8)), 1, then);
     }
@@ -152,9 +154,13 @@ record Api(Errand errand) {
                         pathOf(request),
                         response.headers().get("request-id"));
             }
-            var answer =
-                    new Answer(status, body, "true".equals(response.headers().get("idempotent-replayed")));
-            if (error.path("type").asString("").equals("idempotency_error")) {
+            String key = request.headers().get(KEY);
+            String named = key == null ? null : response.headers().get(KEY);
+            boolean isStored = "true".equals(response.headers().get("idempotent-replayed"));
+            var answer = new Answer(status, body, isStored, named != null);
+            if (named != null && !named.equals(key)) {
+                errand.fail(Failure.UNKNOWN);
+            } else if (error.path("type").asString("").equals("idempotency_error")) {
                 errand.fail(status == 409 ? Failure.BUSY : Failure.REJECTED);
             } else if ((status == 200 && body.isObject())
                     || (error.isObject() && (answer.isRefusal() || answer.isStored || status == 500))) {

@@ -63,8 +63,10 @@ record Outflows(Api api) {
             } else if (answer.isRefusal()) {
                 LOG.warn("Stripe refuses {} with {}, and hasn't stored that under its key", order.reference(), code);
                 api.errand().fail(Failure.REJECTED);
+            } else if (answer.isStoredError()) {
+                api.errand().fail(answer.namesKey() ? Failure.ERROR_REPLAYED : Failure.KEY_SPOILED);
             } else {
-                api.errand().fail(answer.isStoredError() ? Failure.KEY_SPOILED : Failure.UNKNOWN);
+                api.errand().fail(Failure.UNKNOWN);
             }
         });
     }

@@ -249,6 +249,13 @@ class StripeConnectorTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"500, k, ERROR_REPLAYED", "500, other, UNKNOWN", "400, other, UNKNOWN"})
+    void aReplayCountsOnlyForTheKeyThatItNames(int status, String key, Failure expected) {
+        stripe.then(status, NO_FUNDS, "idempotent-replayed", "true", "idempotency-key", key);
+        assertThat(create("refund", "shop:r:c1:r1:1", 900, "USD", "ch_1")).isEqualTo(expected);
+    }
+
+    @ParameterizedTest
     @ValueSource(ints = {403, 409, 424, 429, 500, 502, 503, 504})
     void anyErrorThatIsStoredLeadsToAnAuthorizationsNextKey(int status) {
         stripe.thenReplays(status, ERROR)

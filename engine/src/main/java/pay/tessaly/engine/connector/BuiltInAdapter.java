@@ -40,8 +40,6 @@ final class BuiltInAdapter implements HttpGateway.Endpoint {
 
     private static final long SEARCH_LAG_MS = 2000;
 
-    private static final byte[] STORED_ERROR = Json.object(json -> json.writeStringProperty("code", "internal_error"));
-
     private final NodeConnector connector;
     private final Reactor reactor;
     private final URI url;
@@ -99,7 +97,8 @@ final class BuiltInAdapter implements HttpGateway.Endpoint {
         return switch (failure) {
             case NOT_SENT -> Response.NOT_SENT;
             case UNKNOWN -> Response.NO_ANSWER;
-            case KEY_SPOILED -> new Response(failure.status, Headers.JSON, STORED_ERROR);
+            case KEY_SPOILED -> HttpGateway.storedError();
+            case ERROR_REPLAYED -> HttpGateway.ERROR_REPLAYED;
             default -> new Response(failure.status, Headers.NONE, new byte[0]);
         };
     }

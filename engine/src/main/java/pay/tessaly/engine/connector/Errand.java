@@ -24,7 +24,9 @@ public final class Errand {
         REJECTED(400),
         NO_SUCH_OPERATION(404),
         /** The call gets only an error from now on, and the provider or a person may still complete its operation. */
-        KEY_SPOILED(500);
+        KEY_SPOILED(500),
+        /** The same, and the provider has said that this very key had stored the error before. */
+        ERROR_REPLAYED(500);
 
         final int status;
 

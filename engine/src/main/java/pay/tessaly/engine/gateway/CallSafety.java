@@ -326,11 +326,15 @@ final class CallSafety {
             return OptionalLong.empty();
         }
         use.unanswered();
+        boolean isReplay = gatewayResult == GatewayResult.Nothing.ERROR_REPLAYED;
+        if (isReplay) {
+            use.replayed();
+        }
         if (closesKeys() && state instanceof Live) {
             stopReplays();
             return OptionalLong.empty();
         }
-        return gatewayResult == GatewayResult.Nothing.KEY_SPOILED && state instanceof Live
+        return (isReplay || gatewayResult == GatewayResult.Nothing.KEY_SPOILED) && state instanceof Live
                 ? onStoredError(nowMs)
                 : OptionalLong.empty();
     }

@@ -48,6 +48,8 @@ public sealed interface GatewayResult {
         NOT_FOUND,
         /** The key gives only an error from now on. The operation exists already, or never will while the key is remembered. */
         KEY_SPOILED,
+        /** The same, in an answer that names this key and says that it is a replay. So this copy did nothing. */
+        ERROR_REPLAYED,
         /** The gateway found fault with this request, which had no effect. It says nothing of earlier copies. */
         REJECTED,
         /** The adapter lacks the call that closes keys. */
@@ -94,7 +96,7 @@ public sealed interface GatewayResult {
             case Decided decided -> decided.succeeded() ? Meters.CallResult.SUCCEEDED : Meters.CallResult.DECLINED;
             case Pending _ -> Meters.CallResult.PENDING;
             case Nothing.NOT_FOUND -> Meters.CallResult.NOT_FOUND;
-            case Nothing.KEY_SPOILED -> Meters.CallResult.ERROR;
+            case Nothing.KEY_SPOILED, Nothing.ERROR_REPLAYED -> Meters.CallResult.ERROR;
             case Nothing.REJECTED, Nothing.NO_SUCH_CALL -> Meters.CallResult.REJECTED;
             case Throttled _ -> Meters.CallResult.THROTTLED;
             case Nothing.MISMATCH, Nothing.REFERENCE_TAKEN -> Meters.CallResult.MISMATCH;

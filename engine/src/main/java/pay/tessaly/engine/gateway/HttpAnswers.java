@@ -1,5 +1,6 @@
 package pay.tessaly.engine.gateway;
 
+import pay.tessaly.http.Response;
 import java.util.List;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.json.JsonValue;
@@ -75,8 +76,13 @@ final class HttpAnswers {
     }
 
     /** Any other 500 is a proxy's, and nothing is stored under the key. */
-    static boolean isGatewaysOwnError(byte[] body) {
-        return hasText(body, "code", "internal_error");
+    static GatewayResult error(Response answer) {
+        if (answer.equals(HttpGateway.ERROR_REPLAYED)) {
+            return GatewayResult.Nothing.ERROR_REPLAYED;
+        }
+        return hasText(answer.body(), "code", "internal_error")
+                ? GatewayResult.Nothing.KEY_SPOILED
+                : GatewayResult.Nothing.NO_ANSWER;
     }
 
     private static boolean hasText(byte[] body, String name, String expected) {

@@ -43,6 +43,9 @@ public final class HttpGateway implements Gateway {
 
     public static final String CLOSE_PATH = "/v1/keys/close";
 
+    /** Only a connector gives it, since it has checked the key, and no proxy stands between it and the node. */
+    public static final Response ERROR_REPLAYED = storedError();
+
     private enum Purpose {
         CREATE,
         READ,
@@ -113,6 +116,10 @@ public final class HttpGateway implements Gateway {
         this.endpoint = endpoint;
         this.authorization = "Bearer " + key;
         this.references = references;
+    }
+
+    public static Response storedError() {
+        return new Response(500, Headers.JSON, Json.object(json -> json.writeStringProperty("code", "internal_error")));
     }
 
     @Override
@@ -445,10 +452,7 @@ public final class HttpGateway implements Gateway {
                 case 200, 202 -> reader.apply(response.body());
                 case 409 -> GatewayResult.Nothing.STILL_RUNNING;
                 case 429, 503 -> new GatewayResult.Throttled(HttpAnswers.retryAfterMs(response.headers()));
-                case 500 ->
-                    purpose == Purpose.CREATE && HttpAnswers.isGatewaysOwnError(response.body())
-                            ? GatewayResult.Nothing.KEY_SPOILED
-                            : GatewayResult.Nothing.NO_ANSWER;
+                case 500 -> purpose == Purpose.CREATE ? HttpAnswers.error(response) : GatewayResult.Nothing.NO_ANSWER;
                 case 400, 404, 422 -> {
                     complain(kind, purpose, "status " + response.status() + adviceOnRejection(purpose));
                     if (purpose == Purpose.CLOSE && response.status() != 422) {

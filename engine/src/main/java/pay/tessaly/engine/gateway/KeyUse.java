@@ -30,6 +30,7 @@ final class KeyUse {
     private Others others;
     private long firstSentMs;
     private long lastSentMs;
+    private long sentBeforeMs;
     private long firstRejectedMs = CallState.NEVER;
     private int storedErrors;
 
@@ -37,6 +38,7 @@ final class KeyUse {
     KeyUse(Origin origin, long firstSentMs, long lastSentMs) {
         this.firstSentMs = firstSentMs;
         this.lastSentMs = lastSentMs;
+        sentBeforeMs = lastSentMs;
         others = switch (origin) {
             case NOBODY -> Others.NOBODY;
             case EARLIER_LEADER -> Others.EARLIER_LEADER;
@@ -47,6 +49,7 @@ final class KeyUse {
 
     void sent(long nowMs) {
         firstSentMs = mayHaveRun() ? firstSentMs : nowMs;
+        sentBeforeMs = lastSentMs;
         lastSentMs = nowMs;
         reach(hasUnansweredCopy() ? Own.TWO_MAY_HAVE_RUN : Own.ALL_REFUSED);
     }
@@ -54,6 +57,11 @@ final class KeyUse {
     /** The last copy got no answer, or one that doesn't say what it did. */
     void unanswered() {
         reach(Own.ONE_MAY_HAVE_RUN);
+    }
+
+    /** The last copy only got what an earlier one had stored, so nothing waits for it. */
+    void replayed() {
+        lastSentMs = sentBeforeMs;
     }
 
     private void reach(Own next) {

@@ -201,6 +201,18 @@ class CallSafetyTest {
         assertThat(safety.trySend(2000)).isFalse();
     }
 
+    @ParameterizedTest
+    @CsvSource({"ERROR_REPLAYED, 35000", "KEY_SPOILED, 55000"})
+    void anOperatorsWordOutwaitsEveryCopyButAReplay(GatewayResult.Nothing answer, long endMs) {
+        CallSafety safety = safety(UNBOUNDED, Kind.REFUND, Origin.EARLIER_LEADER, WINDOW_MS);
+        safety.onLookedUp(NOT_FOUND, 20_000, 20_000, 20_000);
+        assertThat(safety.trySend(20_000)).isTrue();
+        safety.onSent(answer, 20_000);
+        safety.failByOperator();
+        assertThat(safety.onLookedUp(NOT_FOUND, endMs - 1000, endMs, endMs)).isNull();
+        assertThat(safety.onLookedUp(NOT_FOUND, endMs, endMs, endMs)).isEqualTo(Outcome.Result.DECLINED);
+    }
+
     @Test
     void theWaitAfterAnOperatorsWordGoesOnAtTheNextLeaderOnlyIfThatHasTheWord() {
         CallSafety first = firstSentAtZero(BOUNDED, Kind.PAYOUT);

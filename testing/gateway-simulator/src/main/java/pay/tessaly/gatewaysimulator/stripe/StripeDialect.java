@@ -172,7 +172,7 @@ record StripeDialect(FakeStripe fake, Backend backend) implements Dialect {
             }
             String sample = fake.stored.samples.getOrDefault(call.endpoint(), "");
             return () -> new Work.Answer(
-                    reference, () -> stored(known.status(), Packing.unpack(known.body(), sample), "true"));
+                    reference, () -> stored(known.status(), Packing.unpack(known.body(), sample), key, true));
         }
         String object = call.endpoint() == Endpoint.CREATE_REFUND
                 ? form.text("charge").replaceFirst("^ch_", "pi_") + form.text("payment_intent")
@@ -200,7 +200,7 @@ record StripeDialect(FakeStripe fake, Backend backend) implements Dialect {
                 }
                 fake.lockedIntents.remove(object);
                 end(made);
-                return hasBegun ? stored(status, body, "") : response(status, body);
+                return hasBegun ? stored(status, body, key, false) : response(status, body);
             });
         };
     }
@@ -297,10 +297,15 @@ record StripeDialect(FakeStripe fake, Backend backend) implements Dialect {
         };
     }
 
-    private Response stored(int status, String body, String replayed) {
-        return replayed.isEmpty()
-                ? response(status, body, "stripe-should-retry", "false")
-                : response(status, body, "stripe-should-retry", "false", "idempotent-replayed", replayed);
+    private Response stored(int status, String body, String key, boolean isReplay) {
+        List<String> fields = new ArrayList<>(List.of("stripe-should-retry", "false"));
+        if (!key.isEmpty()) {
+            Collections.addAll(fields, "idempotency-key", key);
+        }
+        if (isReplay) {
+            Collections.addAll(fields, "idempotent-replayed", "true");
+        }
+        return response(status, body, fields.toArray(String[]::new));
     }
 
     private Response response(Answer answer, String... fields) {

@@ -139,6 +139,36 @@ class QuietStripeTest {
         assertPaidOnce(world, paths);
     }
 
+    /** The copy that learns of the stored error is a replay, so the operator's word needn't outwait it. */
+    @Test
+    void aStoredErrorThatIsMetLongAfterARestartStillEndsInTheMinute() {
+        World world = found(1, DAY_MS);
+        world.gateway().setWeather(Weather.parse("{\"error_500_before\": 1}"));
+        world.gateway().holdAnswers(request -> request.target().equals("/v1/refunds") ? 3000 : 0);
+        put(world, "/v1/checkouts/c/refunds/r", "{'seller': 's1', 'amount': 100}");
+        time.passMs(1000);
+        world.machines().forEach(Machine::kill);
+        world.gateway().setWeather(Weather.INSTANT);
+        time.passMs(3000);
+        // A busy account's log takes as long to catch up.
+        long caughtUpMs = time.nowMs() + 28_000;
+        world.gateway()
+                .holdAnswers(request ->
+                        request.target().contains("balance_transactions") ? Math.max(0, caughtUpMs - time.nowMs()) : 0);
+        world.machines().forEach(Machine::start);
+        time.passMs(36_000);
+        failTheFirstOf(world, "transfers");
+        time.passMs(23_000);
+        assertThat(statusOf(world, "/v1/checkouts/c/refunds/r")).isEqualTo("failed");
+    }
+
+    private static void failTheFirstOf(World world, String kind) {
+        JsonNode waiting = world.client().get("/v1/stuck-" + kind + "?for_s=0").findPath("waiting");
+        assertThat(waiting.path("cause").asString()).isEqualTo("needs_operator");
+        String word = "{\"reference\": %s, \"outcome\": \"failed\"}".formatted(waiting.at("/references/0"));
+        world.client().call("POST", "/v1/stuck-calls/settle", word, _ -> {});
+    }
+
     /** Asks for a refund and a payout, which each store a 500 that Stripe completes so much later. Returns their paths. */
     private List<String> storeErrors(World world, long completesMs) {
         world.gateway().control("PUT", "/sim/breaches", "{\"error_completes_ms\": %d}".formatted(completesMs));
