@@ -155,12 +155,9 @@ record Intents(Api api) {
                         // Until the intent is canceled, a copy that is held up or a stored 500 could still capture it.
                         giveUp.accept(refusal);
                     } else {
-                        // The card is good, and its goods may have shipped. So the hold stays for an operator.
-                        LOG.warn(
-                                "Stripe refuses to capture {}, with {}; capture it in the dashboard, or settle it as failed",
-                                id,
-                                refusal);
-                        api.errand().fail(Failure.KEY_SPOILED);
+                        // The card is good, and its goods may have shipped. So the node decides on the hold.
+                        LOG.warn("Stripe refuses to capture {}, with {}; its dashboard has the reason", id, refusal);
+                        api.errand().fail(Failure.REJECTED);
                     }
                 }));
     }

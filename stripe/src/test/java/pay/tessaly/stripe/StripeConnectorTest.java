@@ -163,7 +163,7 @@ class StripeConnectorTest {
     void aCaptureThatIsRefusedForItsRequestKeepsItsHold() {
         stripe.then(400, "{'error': {'type': 'invalid_request_error', 'param': 'metadata'}}")
                 .then(200, intent("requires_capture", ""));
-        assertThat(create("capture", "shop:c:c1::1", 900, "USD", "pi_1")).isEqualTo(Failure.KEY_SPOILED);
+        assertThat(create("capture", "shop:c:c1::1", 900, "USD", "pi_1")).isEqualTo(Failure.REJECTED);
         stripe.then(400, "{'error': {'code': 'amount_too_small'}}")
                 .then(200, intent("requires_capture", ""))
                 .then(200, intent("canceled", ""));

@@ -59,9 +59,9 @@ final class CallInDoubt {
         this.call = call;
         this.dispatcher = dispatcher;
         scheduler = call.scheduler;
-        boolean givesUnguarded = call.givesMoney() && dispatcher.longProofs().givesUnguarded(call.ref());
-        safety =
-                new CallSafety(scheduler.gateway().profile(), call.kind, givesUnguarded, use, scheduler.safeWindowMs());
+        // A new leader may inherit very many captures, so their checkouts are read only after a stored error.
+        boolean fitsTwice = call.kind == OperationRef.Kind.CAPTURE || dispatcher.longProofs().fitsTwice(call.ref());
+        safety = new CallSafety(scheduler.gateway().profile(), call.kind, fitsTwice, use, scheduler.safeWindowMs());
     }
 
     /** For a call whose key this leader was the first to use, at that time. */
@@ -101,6 +101,9 @@ final class CallInDoubt {
 
     private CallSafety inForce() {
         safety.goBy(scheduler.gateway().profile(), scheduler.safeWindowMs());
+        if (call.kind == OperationRef.Kind.REVERSAL) {
+            safety.weigh(dispatcher.longProofs().fitsTwice(call.ref()));
+        }
         // Where nothing was ever sold, only a payout could move money twice.
         if (call.kind == OperationRef.Kind.PAYOUT
                 && call.origin == CallSafety.Origin.EARLIER_LEADER

@@ -36,9 +36,9 @@ import pay.tessaly.money.saga.Outcome;
  * <p>For both, an empty search counts only as far as its {@link AbsenceProof} vouches for it.
  *
  * <p>That proof rests on the gateway's time bounds, so it serves only where a wrong proof can't move money twice. A second hold is voided, a second
- * void does nothing, a second reversal of a whole capture is declined, and a capture's look-up doesn't lag, or else its hold allows no second.
+ * void does nothing, a second reversal is declined if the two exceed their capture, and a capture's look-up doesn't lag, or else its hold allows no second.
  *
- * <p><b>A refund, a payout, a partial reversal or any other capture</b> has no such safeguard, and one broken bound would pay it twice. Once a copy may have run,
+ * <p><b>A refund, a payout, or any other reversal or capture</b> has no such safeguard, and one broken bound would pay it twice. Once a copy may have run,
  * no empty search gives it a new key or fails it, and its key is sent only while the gateway must still remember it. After that,
  * or after a stored error, it waits until the gateway shows its operation or an operator settles it.
  *
@@ -81,10 +81,10 @@ final class CallSafety {
 
     /** It starts with a look-up or a closing, unless {@link #firstUsed} follows. */
     CallSafety(
-            GatewayProfile profile, OperationRef.Kind kind, boolean givesUnguarded, KeyUse use, long replayWindowMs) {
+            GatewayProfile profile, OperationRef.Kind kind, boolean fitsTwice, KeyUse use, long replayWindowMs) {
         this.kind = kind;
         this.use = use;
-        bounds = new KeyBounds(profile, kind, givesUnguarded, use, replayWindowMs);
+        bounds = new KeyBounds(profile, kind, fitsTwice, use, replayWindowMs);
         stopReplays();
     }
 
@@ -146,7 +146,7 @@ final class CallSafety {
     /** Takes the profile that is in force. What it no longer promises is dropped from a proof that is under way. */
     void goBy(GatewayProfile inForce, long windowMs) {
         GatewayProfile before = profile();
-        bounds = new KeyBounds(before.and(inForce), kind, bounds.givesUnguarded(), use, windowMs);
+        bounds = new KeyBounds(before.and(inForce), kind, bounds.fitsTwice(), use, windowMs);
         if (profile().equals(before)) {
             return;
         }
@@ -160,6 +160,17 @@ final class CallSafety {
                     : profile().searchMarginMs(kind);
             long longerMs = profile().untilVisibleMs() - before.untilVisibleMs() + marginMs;
             become(givenUp.provableAt(givenUp.provableAtMs() + longerMs));
+        }
+    }
+
+    /** Takes {@link LongProofs#fitsTwice} as it is now. A chargeback or a win changes a reversal's next amount. */
+    void weigh(boolean fitsTwice) {
+        bounds = new KeyBounds(profile(), kind, fitsTwice, use, bounds.replayWindowMs());
+        if (bounds.canPayTwice() && state instanceof Outwaiting) {
+            becomeUnprovable();
+        } else if (bounds.isHarmlessTwice() && state instanceof Unprovable) {
+            doubt = Doubt.NO_OUTCOME;
+            awaitNewKey(bounds.outwaitedMs());
         }
     }
 
@@ -388,7 +399,7 @@ final class CallSafety {
             stopReplays();
         } else if (!mayHaveRun() && (profile().promisesBounds() || !isOfShippedGoods)) {
             become(new RuledOut(Outcome.Result.DECLINED, withSlack(bounds.outwaitedMs())));
-        } else if (bounds.isIrreversible() || !profile().promisesBounds()) {
+        } else if (bounds.isIrreversible() || (!profile().promisesBounds() && kind != OperationRef.Kind.AUTHORIZATION)) {
             become(new LookingUp());
             raise(Doubt.UNPROVABLE);
         } else {
@@ -488,6 +499,7 @@ final class CallSafety {
     /** Whether a look-up is proof whatever the gateway promises of time. */
     boolean needsNoBounds() {
         return state instanceof RuledOut
+                || (state instanceof Outwaiting && kind == OperationRef.Kind.AUTHORIZATION)
                 || (state instanceof Outwaiting && ending() == Outcome.Result.KEY_DEAD && bounds.isHarmlessTwice())
                 || (state instanceof HoldVoided && !profile().needsSearch(kind));
     }

@@ -16,7 +16,8 @@ import pay.tessaly.money.saga.Outcome;
  * Live                    our copy may have run, at a gateway that closes keys     Closing, in place of the rows above and the next two
  * Closing                 the last leader's word that none has                     LookingUp
  * Live                    a stored error, or a withdrawal                          Outwaiting, for a new key
- * Live                    a stored error, at a gateway that promises no bounds     Unprovable
+ * Live                    the same with no bounds, unless it is harmless twice     Unprovable
+ * Unprovable              a late fact that makes a reversal harmless twice         Outwaiting
  * any                     what would be Outwaiting, if it could pay twice          Unprovable
  * Live                    a look-up after its key's lifetime, if it could pay twice  Unprovable
  * Live                    ten seconds of rejections                                RuledOut, or Outwaiting if a copy may have run

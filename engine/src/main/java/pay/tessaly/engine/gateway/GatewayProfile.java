@@ -20,7 +20,7 @@ import tools.jackson.databind.JsonNode;
  * @param searchLagMs an operation shows in a search at most this long after it was made
  * @param listsCaptures a read of an authorization shows its captures, with no lag
  * @param promisesBounds the two times are promises, and a key that has stored an error never makes an operation later.
- *     Without that no wait proves anything: a call that may have run gets no second key, and only an operator fails it
+ *     Without that no wait proves anything: only a call that is {@linkplain KeyBounds#isHarmlessTwice harmless twice} gets a second key
  * @param features what it offers beyond the protocol's least
  * @param oneCapture a hold can be captured only once, which frees the rest. Only the gateway itself states this
  */
@@ -219,10 +219,10 @@ public record GatewayProfile(
     /**
      * Whether nothing at the gateway would stop or show a second operation.
      *
-     * @param givesUnguarded whether the call is a refund, a payout or a partial reversal
+     * @param fitsTwice see {@link LongProofs#fitsTwice}
      */
-    boolean canPayTwice(OperationRef.Kind kind, boolean givesUnguarded) {
-        return givesUnguarded || (kind == OperationRef.Kind.CAPTURE && canCaptureTwice());
+    boolean canPayTwice(OperationRef.Kind kind, boolean fitsTwice) {
+        return kind == OperationRef.Kind.CAPTURE ? canCaptureTwice() : fitsTwice;
     }
 
     /** Whether only the search, which lags, can show this kind of operation. */

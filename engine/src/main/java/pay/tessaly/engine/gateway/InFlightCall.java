@@ -59,7 +59,7 @@ final class InFlightCall extends PackedCall {
     /** Null until something has gone wrong, unless another may have used the key. */
     private @Nullable CallInDoubt doubt;
 
-    /** A reversal's decline, which is reported after one more search. */
+    /** A decline that is reported once {@link EarlierAttempt} has looked for a success. */
     private @Nullable Outcome decline;
 
     private @Nullable String pending;
@@ -251,7 +251,7 @@ final class InFlightCall extends PackedCall {
         requests++;
         if (decline != null) {
             activity = Activity.SEARCHING;
-            searchForEarlierReversal(call, decline);
+            searchForEarlier(call, decline);
         } else if (pending != null) {
             activity = Activity.POLLING;
             gateway.read(call, pending, this::onAnswer);
@@ -370,7 +370,7 @@ final class InFlightCall extends PackedCall {
     void decide(Outcome outcome) {
         leaveIfTermEnded();
         shown = true;
-        if (kind == OperationRef.Kind.REVERSAL && outcome.result() == Outcome.Result.DECLINED) {
+        if (EarlierAttempt.mayExplain(outcome, scheduler.gateway())) {
             decline = outcome;
             hurry();
         } else {
@@ -383,16 +383,12 @@ final class InFlightCall extends PackedCall {
         return !over && origin == CallSafety.Origin.NOBODY && outcome.equals(proposed);
     }
 
-    private void searchForEarlierReversal(GatewayCall call, Outcome declined) {
-        OperationRef ref = call.ref();
-        scheduler.gateway().search(EarlierAttempt.of(call, dispatcher.feed()), gatewayResult -> {
+    private void searchForEarlier(GatewayCall call, Outcome declined) {
+        scheduler.gateway().lookUp(EarlierAttempt.of(call, dispatcher.feed()), gatewayResult -> {
             scheduler.observe(this, gatewayResult, askedMs, requests == 1);
             activity = Activity.SAVING;
-            dispatcher.report(
-                    this,
-                    gatewayResult instanceof GatewayResult.Decided made && made.succeeded()
-                            ? made.toOutcome(ref)
-                            : declined);
+            EarlierAttempt.outcomeAfter(declined, gatewayResult)
+                    .ifPresentOrElse(outcome -> dispatcher.report(this, outcome), () -> retry(0));
         });
     }
 

@@ -5,18 +5,25 @@ import pay.tessaly.money.saga.OperationRef;
 /**
  * What a gateway's profile says of the copies under one call's key: until when one may be sent, and from when all of them show.
  *
- * @param givesUnguarded whether the call is a refund, a payout or a partial reversal
+ * @param fitsTwice see {@link LongProofs#fitsTwice}
  * @param replayWindowMs for this long after the key's first use, a copy arrives before the key is forgotten
  */
 record KeyBounds(
-        GatewayProfile profile, OperationRef.Kind kind, boolean givesUnguarded, KeyUse use, long replayWindowMs) {
+        GatewayProfile profile, OperationRef.Kind kind, boolean fitsTwice, KeyUse use, long replayWindowMs) {
     boolean canPayTwice() {
-        return profile.canPayTwice(kind, givesUnguarded);
+        return profile.canPayTwice(kind, fitsTwice);
     }
 
-    /** Whether the gateway lets a second operation move nothing, however late the first comes. Its next key then needs no bounds. */
+    /**
+     * Whether a second operation moves nothing, however late the first comes. Its next key then needs no bounds. A capture that is
+     * declined for being the second must also be told from one that the issuer declined, which a search that lags can't do.
+     */
     boolean isHarmlessTwice() {
-        return kind == OperationRef.Kind.VOID || (kind == OperationRef.Kind.REVERSAL && !givesUnguarded);
+        return switch (kind) {
+            case AUTHORIZATION, VOID -> true;
+            case CAPTURE -> profile.listsCaptures() && (profile.oneCapture() || !fitsTwice);
+            case REVERSAL, REFUND, PAYOUT -> !fitsTwice;
+        };
     }
 
     /** Whether a second operation would move money, and only a search can rule the first out. */

@@ -47,19 +47,21 @@ record LongProofs(
         return ref.kind() == OperationRef.Kind.PAYOUT ? sagas.apply(Saga.key(ref.owner(), ref.part())) : null;
     }
 
-    /** Whether it is a refund, a payout or a partial reversal. The gateway would make a second one of those. */
-    boolean givesUnguarded(OperationRef ref) {
-        return CallSafety.movesMoney(ref.kind()) && ref.kind() != OperationRef.Kind.CAPTURE && !isWholeReversal(ref);
-    }
-
-    private boolean isWholeReversal(OperationRef ref) {
-        return ref.kind() == OperationRef.Kind.REVERSAL
-                && sagas.apply(ref.owner()) instanceof Checkout checkout
-                && checkout.reversesWhole(ref.part());
+    /** Whether the gateway would move money for both this key and the next, as far as their amounts go. */
+    boolean fitsTwice(OperationRef ref) {
+        return switch (ref.kind()) {
+            case AUTHORIZATION, VOID -> false;
+            case CAPTURE, REVERSAL ->
+                !(sagas.apply(ref.owner()) instanceof Checkout checkout) || checkout.fitsTwice(ref);
+            case REFUND, PAYOUT -> true;
+        };
     }
 
     /** Gives the call's safety an answer to a copy that shows no operation, and saves the wait that this starts. */
     void onSent(OperationRef ref, CallSafety safety, GatewayResult answer, long nowMs) {
+        if (ref.kind() == OperationRef.Kind.CAPTURE && answer == GatewayResult.Nothing.KEY_SPOILED) {
+            safety.weigh(fitsTwice(ref));
+        }
         safety.onSent(answer, nowMs).ifPresent(leftMs -> save(ref, SpoiledKeys.Cause.STORED_ERROR, leftMs));
         if (answer == GatewayResult.Nothing.REJECTED) {
             if (mayHaveLostKey(ref)) {

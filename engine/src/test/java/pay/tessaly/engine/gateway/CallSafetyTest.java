@@ -45,10 +45,9 @@ class CallSafetyTest {
         return safety(profile, kind, Origin.NOBODY, WINDOW_MS).firstUsed();
     }
 
-    /** A reversal is a partial one. */
+    /** A capture or a reversal is for a small part of its parent. */
     private static CallSafety safety(GatewayProfile profile, Kind kind, Origin origin, long windowMs) {
-        boolean canPayTwice = CallSafety.movesMoney(kind) && kind != Kind.CAPTURE;
-        return new CallSafety(profile, kind, canPayTwice, new KeyUse(origin, 0, 0), windowMs);
+        return new CallSafety(profile, kind, CallSafety.movesMoney(kind), new KeyUse(origin, 0, 0), windowMs);
     }
 
     @ParameterizedTest
@@ -182,7 +181,8 @@ class CallSafetyTest {
             PAYOUT,        true,  KEY_SPOILED, Replayable
             PAYOUT,        false, KEY_SPOILED, Unprovable
             AUTHORIZATION, true,  KEY_SPOILED, Replayable
-            AUTHORIZATION, false, KEY_SPOILED, Unprovable
+            AUTHORIZATION, false, KEY_SPOILED, Replayable
+            CAPTURE,       false, KEY_SPOILED, Unprovable
             """)
     void whereTheFirstAnswerLeads(Kind kind, boolean bounded, GatewayResult.Nothing first, String expected) {
         CallSafety safety = firstSentAtZero(bounded ? BOUNDED : UNBOUNDED, kind);
@@ -235,7 +235,7 @@ class CallSafetyTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = "VOID", mode = EnumSource.Mode.EXCLUDE)
+    @EnumSource(names = {"AUTHORIZATION", "VOID"}, mode = EnumSource.Mode.EXCLUDE)
     void aGatewayWithNoBoundsGetsNoSecondKeyAndFailsNothingThatMayHaveRun(Kind kind) {
         CallSafety spoiled = firstSentAtZero(UNBOUNDED, kind);
         assertThat(play(spoiled, KEY_SPOILED, KEY_SPOILED)).isEqualTo("open");
@@ -250,6 +250,31 @@ class CallSafetyTest {
                 () -> new CallSafety(UNBOUNDED, kind, false, new KeyUse(Origin.NOBODY, 0, 0), WINDOW_MS).firstUsed();
         assertThat(play(sent.get(), KEY_SPOILED, KEY_SPOILED)).startsWith("KEY_DEAD");
         assertThat(play(sent.get(), NO_ANSWER, REJECTED)).isEqualTo("open");
+    }
+
+    @Test
+    void soDoesAnAuthorizationAndOneThatIsRejectedIsDeclined() {
+        assertThat(play(firstSentAtZero(UNBOUNDED, Kind.AUTHORIZATION), KEY_SPOILED, KEY_SPOILED))
+                .isEqualTo("KEY_DEAD 4");
+        assertThat(play(firstSentAtZero(UNBOUNDED, Kind.AUTHORIZATION), NO_ANSWER, REJECTED))
+                .isEqualTo("DECLINED 46");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, KEY_DEAD 2", "false, open"})
+    void andAnOrdersOneCaptureIfItsHoldListsIt(boolean isListed, String expected) {
+        GatewayProfile profile = new GatewayProfile(30_000, 2000, isListed, false).withOneCapture();
+        assertThat(play(firstSentAtZero(profile, Kind.CAPTURE), KEY_SPOILED, KEY_SPOILED))
+                .isEqualTo(expected);
+    }
+
+    @Test
+    void aReversalsProofEndsWhenASecondWouldFitAfterAll() {
+        var safety = new CallSafety(BOUNDED, Kind.REVERSAL, false, new KeyUse(Origin.NOBODY, 0, 0), WINDOW_MS);
+        safety.firstUsed().onSent(KEY_SPOILED, 0);
+        safety.onSent(KEY_SPOILED, 0);
+        safety.weigh(true);
+        assertThat(play(safety, NO_ANSWER, NO_ANSWER)).isEqualTo("open");
     }
 
     @Test

@@ -1,5 +1,6 @@
 package pay.tessaly.money.checkout;
 
+import pay.tessaly.money.saga.Step;
 import static pay.tessaly.money.checkout.CheckoutSteps.NO_LEG;
 
 import java.util.List;
@@ -281,9 +282,18 @@ public final class Checkout implements Saga {
         return isFinal() || (reason() != Reason.NONE && !capturesInDoubt);
     }
 
-    /** Whether the latest attempt at this reversal is of its whole capture, which the gateway refunds only once. */
-    public boolean reversesWhole(String part) {
-        return steps.reversal(steps.chargeOf(part)).withheld() == 0;
+    /**
+     * Whether a capture's hold, or a reversal's capture, has room for both the open attempt and the next. A reversal that is no longer
+     * due may become so again, for any amount.
+     */
+    public boolean fitsTwice(OperationRef ref) {
+        int charge = steps.chargeOf(ref.part());
+        long amount = steps.soldCard(charge);
+        if (ref.kind() == Kind.CAPTURE) {
+            return 2 * amount <= order.cardTotal();
+        }
+        Step reversal = steps.reversal(charge);
+        return Math.max(1, amount - reversal.withheldNext()) <= reversal.withheld();
     }
 
     public boolean hidesUndoing() {

@@ -288,31 +288,36 @@ class QuietStripeTest {
     }
 
     @Test
-    void aCaptureThatStripeFindsFaultWithKeepsItsHoldForAnOperator() {
+    void aCaptureThatStripeFindsFaultWithKeepsItsHoldForAnOperatorOnlyIfItsLegHasShipped() {
         World world = found(1, DAY_MS);
+        shipWithFaultyCapture(world, "odd");
+        put(world, "/v1/checkouts/unshipped", ORDER.formatted("USD"));
+        time.passMs(MINUTE_MS);
+        assertThat(statusOf(world, "/v1/checkouts/unshipped")).isEqualTo("compensated");
+        time.passMs(MINUTE_MS);
+        assertThat(world.gateway().operations())
+                .filteredOn(each -> "odd".equals(each.checkout()))
+                .map(OperationRecord::type)
+                .containsExactly(OperationType.AUTHORIZATION);
+
+        failTheFirstOf(world, "checkouts");
+        time.passMs(MINUTE_MS);
+        assertThat(statusOf(world, "/v1/checkouts/odd")).isEqualTo("compensated");
+    }
+
+    private static void shipWithFaultyCapture(World world, String id) {
         var refusal =
                 new Response(400, Headers.JSON, "{\"error\": {\"type\": \"invalid_request_error\"}}".getBytes(UTF_8));
         world.gateway().intercept(request -> request.target().endsWith("/capture") ? refusal : null);
-        put(world, "/v1/checkouts/odd", ORDER.formatted("USD"));
-        time.passMs(2 * MINUTE_MS);
-        JsonNode waiting = world.client().get("/v1/stuck-checkouts").findPath("waiting");
-        assertThat(waiting.path("cause").asString()).isEqualTo("needs_operator");
-        assertThat(world.gateway().operations()).map(OperationRecord::type).doesNotContain(OperationType.VOID);
-
-        String word = "{\"reference\": %s, \"outcome\": \"failed\"}".formatted(waiting.at("/references/0"));
-        world.client().await("POST", "/v1/stuck-calls/settle", word);
-        time.passMs(MINUTE_MS);
-        assertThat(statusOf(world, "/v1/checkouts/odd")).isEqualTo("compensated");
+        put(world, "/v1/checkouts/" + id, ORDER.formatted("USD").replace("'legs'", "'capture': 'manual', 'legs'"));
+        world.client().await("POST", "/v1/checkouts/" + id + "/legs/s1/capture", "{}");
     }
 
     @Test
     void theFewThatNeedAnOperatorCanBeListedAlone() {
         World world = found(2, DAY_MS);
         storeErrors(world, DAY_MS);
-        var refusal =
-                new Response(400, Headers.JSON, "{\"error\": {\"type\": \"invalid_request_error\"}}".getBytes(UTF_8));
-        world.gateway().intercept(request -> request.target().endsWith("/capture") ? refusal : null);
-        put(world, "/v1/checkouts/odd", ORDER.formatted("USD"));
+        shipWithFaultyCapture(world, "odd");
         time.passMs(MINUTE_MS);
         world.gateway().setWeather(Weather.parse("{\"drop_request\": 1}"));
         put(world, "/v1/checkouts/slow", ORDER.formatted("USD"));
