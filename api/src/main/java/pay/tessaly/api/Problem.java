@@ -139,6 +139,11 @@ public final class Problem extends RuntimeException {
                                 + " A second parcel can't be charged. Give each capture an id");
             case LEG_ALREADY_CANCELED ->
                 conflict("leg_already_canceled", "the leg was canceled, or its hold has expired");
+            case NOT_CHARGEABLE ->
+                conflict(
+                        "not_chargeable",
+                        "the card's part of the legs captured so far, with this one, would be too small for the gateway, or have a fraction that it can't charge."
+                                + " Capture a larger leg first, another amount, or the whole checkout");
             case MORE_REMAINS ->
                 conflict(
                         "more_remains", "nothing was refunded, since more remains than the request allows; look again");

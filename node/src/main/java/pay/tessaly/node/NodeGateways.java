@@ -124,6 +124,7 @@ final class NodeGateways {
                                 ? null
                                 : () -> GatewayAccounts.of(reactor.view().newest()),
                         place -> scheduler(place, reactor.forLeaders()),
+                        connector == null ? null : connector.calls()::canCapture,
                         meters.of(reactor)));
     }
 

@@ -20,6 +20,21 @@ final class Amounts {
         return fits(amount, currency) && (!OF_THREE_DECIMALS.contains(currency) || amount % 10 == 0);
     }
 
+    /** By Stripe's page on currencies, for an account that settles in this one. */
+    static long leastCharge(String currency) {
+        return switch (currency) {
+            case "GBP" -> 30;
+            case "AED", "MYR", "PLN", "RON" -> 200;
+            case "DKK" -> 250;
+            case "NOK", "SEK" -> 300;
+            case "HKD" -> 400;
+            case "MXN", "THB" -> 1000;
+            case "CZK" -> 1500;
+            case "HUF" -> 17_500;
+            default -> 50;
+        };
+    }
+
     static long toStripe(long amount, String currency) {
         return switch (currency) {
             case "ISK", "UGX" -> Math.multiplyExact(amount, 100);

@@ -146,7 +146,8 @@ record Intents(Api api) {
                     if (intent.isCaptured()) {
                         then.accept(intent.capture());
                     } else if (intent.isCanceled()) {
-                        then.accept(Operation.refused(order, "authorization_canceled"));
+                        String code = intent.hasExpired() ? "authorization_expired" : "authorization_canceled";
+                        then.accept(Operation.refused(order, code));
                     } else if (refusal.isEmpty() || intent.is("processing")) {
                         api.errand().fail(Failure.BUSY);
                     } else if (answer.status() == 402

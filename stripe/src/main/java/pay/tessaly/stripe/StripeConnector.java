@@ -53,6 +53,11 @@ public final class StripeConnector implements Connector {
         return KEY_TTL_MS;
     }
 
+    @Override
+    public boolean canCapture(long amount, String currency) {
+        return Amounts.fitsCard(amount, currency) && amount >= Amounts.leastCharge(currency);
+    }
+
     /**
      * Stripe doesn't show a platform its own bank accounts, and its balance may lack a new currency or keep one that it now converts. So
      * only the default currency is taken from Stripe.

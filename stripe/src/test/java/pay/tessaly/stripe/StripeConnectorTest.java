@@ -292,6 +292,12 @@ class StripeConnectorTest {
         assertThat((List<?>) found).hasSize(voids);
     }
 
+    @ParameterizedTest
+    @CsvSource({"49, USD, false", "50, USD, true", "30, GBP, true", "17499, HUF, false", "955, KWD, false", "950, KWD, true"})
+    void aCaptureMustBeLargeEnoughAndWhole(long amount, String currency, boolean isTaken) {
+        assertThat(connector.canCapture(amount, currency)).isEqualTo(isTaken);
+    }
+
     @Test
     void aLockIsWaitedOutAndIsNoThrottling() {
         for (int i = 0; i < 4; i++) {

@@ -63,6 +63,9 @@ public interface Connector {
     /** For how long the provider is sure to remember an idempotency key. */
     long keyTtlMs();
 
+    /** Whether the provider takes a capture of this amount. It then takes the sum of any two such amounts too. */
+    boolean canCapture(long amount, String currency);
+
     void account(Errand errand, Consumer<Account> then);
 
     void balance(Errand errand, String currency, Consumer<Balance> then);

@@ -56,7 +56,7 @@ public final class NodeConnector {
         return new ProviderLine(this, reactor, links, dialer);
     }
 
-    Connector calls() {
+    public Connector calls() {
         return calls;
     }
 

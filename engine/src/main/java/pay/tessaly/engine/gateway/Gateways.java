@@ -1,5 +1,6 @@
 package pay.tessaly.engine.gateway;
 
+import java.util.function.BiPredicate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -21,18 +22,22 @@ public final class Gateways {
     private final Supplier<GatewayRoster> roster;
     private final IntFunction<GatewayScheduler> maker;
     private final Meters meters;
+    private final @Nullable BiPredicate<Long, String> canCapture;
     private final @Nullable Supplier<GatewayAccounts> accounts;
     private final List<GatewayScheduler> made = new ArrayList<>();
 
     /**
      * @param accounts null for a simulated node that reads no profiles
      * @param maker is asked once for each place
+     * @param canCapture whether the node's connector takes a capture of this amount and currency, or null if it has none
      */
     public Gateways(
             Supplier<GatewayRoster> roster,
             @Nullable Supplier<GatewayAccounts> accounts,
             IntFunction<GatewayScheduler> maker,
+            @Nullable BiPredicate<Long, String> canCapture,
             Meters meters) {
+        this.canCapture = canCapture;
         this.accounts = accounts;
         this.roster = roster;
         this.maker = maker;
@@ -59,6 +64,15 @@ public final class Gateways {
 
     public boolean allowsOneCaptureOnly(int place) {
         return accounts != null && accounts.get().allowsOneCaptureOnly(place);
+    }
+
+    /** If not, no checkout need be read for {@link #canCapture}. */
+    public boolean limitsCaptures() {
+        return canCapture != null;
+    }
+
+    public boolean canCapture(long amount, String currency) {
+        return canCapture == null || canCapture.test(amount, currency);
     }
 
     /**

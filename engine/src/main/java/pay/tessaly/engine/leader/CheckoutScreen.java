@@ -1,5 +1,7 @@
 package pay.tessaly.engine.leader;
 
+import pay.tessaly.base.FeatureLevel;
+import pay.tessaly.engine.gateway.Gateways;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.gateway.Calls;
@@ -20,10 +22,12 @@ import pay.tessaly.money.saga.Verdict;
 /** The screen of a checkout shard. */
 final class CheckoutScreen extends SagaScreen<CheckoutCommand> {
     private final Orchestrator orchestrator;
+    private final Gateways gateways;
 
     CheckoutScreen(ShardContext context, Orchestrator orchestrator, Calls calls) {
         super(context, orchestrator, calls);
         this.orchestrator = orchestrator;
+        gateways = context.gateways();
     }
 
     @Override
@@ -39,12 +43,26 @@ final class CheckoutScreen extends SagaScreen<CheckoutCommand> {
                 orchestrator.find(asked.id()) instanceof Checkout checkout && PaymentAttempts.isNext(checkout, asked)
                         ? pauseOf(asked.id())
                         : null;
+            case CheckoutCommand.CaptureLeg asked -> refusalOfShipment(asked);
             case CheckoutCommand.AskRefund refund -> refusalOfRefund(refund);
             case CheckoutCommand.TryRefund(CheckoutCommand.AskRefund refund) ->
                 isReplaying() ? null : refusalOfRefund(refund);
             case CheckoutCommand.RefundAll asked -> refusalOfFullRefund(asked);
             default -> null;
         };
+    }
+
+    /** The other legs may never ship, so the sum must be one that the gateway takes after each. Captures that are being saved only add to it. */
+    private @Nullable Answer refusalOfShipment(CheckoutCommand.CaptureLeg asked) {
+        if (!gateways.limitsCaptures()
+                || !view.newest().featureLevel().atLeast(FeatureLevel.V0_8)
+                || !(orchestrator.find(asked.id()) instanceof Checkout checkout)) {
+            return null;
+        }
+        long sum = PerLeg.sharedCaptureAfter(checkout, asked.seller(), asked.terms());
+        return sum == 0 || gateways.canCapture(sum, checkout.order().currency())
+                ? null
+                : Answer.ok(Verdict.NOT_CHARGEABLE::writeReply);
     }
 
     static String keyOf(CheckoutCommand.AskRefund refund) {

@@ -139,6 +139,18 @@ public final class PerLeg implements Encodable {
         return Verdict.OK;
     }
 
+    /** What the order's one capture would be for, if this were the last leg to ship. It is 0 if the call would add nothing to that. */
+    public static long sharedCaptureAfter(Checkout checkout, String seller, LegTerms asked) {
+        CheckoutSteps steps = checkout.steps();
+        if (!steps.oneCapture || !checkout.awaitsCallOn(seller)) {
+            return 0;
+        }
+        Order.Leg leg = checkout.order().legs().get(checkout.order().legOf(seller));
+        Split terms = asked.within(leg.split());
+        long card = terms == null ? 0 : leg.reducedTo(terms).card();
+        return card == 0 || steps.perLeg == null ? card : card + steps.soldCard(NO_LEG);
+    }
+
     /** Without an id, only its request tells a repeat from a second parcel. */
     private Verdict judgeEqualCall(int leg, long request) {
         long first = legs.get(leg).request;

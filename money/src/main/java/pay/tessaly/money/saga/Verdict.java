@@ -76,7 +76,9 @@ public enum Verdict implements Reply {
     /** A chargeback's shares aren't at the version that a change names. */
     SHARES_CHANGED,
     /** The request would need an approval, and can't wait for one. */
-    BEYOND_ALLOWANCE;
+    BEYOND_ALLOWANCE,
+    /** The gateway wouldn't take a capture of the legs that have shipped, with this one. */
+    NOT_CHARGEABLE;
 
     public static final List<Verdict> ALL = List.of(values());
 

@@ -14,8 +14,6 @@ import pay.tessaly.gatewaysimulator.stripe.Stored.Intent;
 record Intents(Account account) {
     static final long AMOUNT_MAX = 99_999_999;
 
-    private static final long AMOUNT_MIN = 50;
-
     /** Where a challenge ends when the confirmation names no page, and so is left to a script in the browser. */
     static final String NO_PAGE = "about:blank";
 
@@ -34,7 +32,7 @@ record Intents(Account account) {
         intent.id = account.newId("pi_");
         intent.paymentMethod = form.text("payment_method");
         intent.customer = form.text("customer");
-        if (intent.amount < AMOUNT_MIN) {
+        if (intent.amount < Units.leastCharge(intent.currency)) {
             throw account.refuse(intent.id, holdOf(intent, "", ""), tooSmall("amount"));
         }
         requireUsable(intent, intent.paymentMethod);
@@ -128,7 +126,7 @@ record Intents(Account account) {
         Map<String, String> labels = Account.labels(metadata, Account.CAPTURE_LABEL);
         Backend.Asked asked =
                 Account.asked(OperationType.CAPTURE, amount, intent.currency, intent.authorization, labels);
-        if (amount < AMOUNT_MIN) {
+        if (amount < Units.leastCharge(intent.currency)) {
             throw account.refuse(account.newId("txn_"), asked, tooSmall("amount_to_capture"));
         }
         int capture = intent.isUncapturable ? 0 : account.note(backend().make(intent.chargeId(), asked, false, 0));

@@ -30,6 +30,11 @@ final class Units {
         toBook(amount, currency);
     }
 
+    /** It is right for the currencies in which the account settles at first. */
+    static long leastCharge(String currency) {
+        return currency.equals("gbp") ? 30 : 50;
+    }
+
     static long fromBook(long amount, String currency) {
         return switch (currency.toLowerCase(Locale.ROOT)) {
             case "isk", "ugx" -> amount * 100;

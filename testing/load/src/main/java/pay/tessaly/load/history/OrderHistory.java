@@ -20,7 +20,7 @@ public final class OrderHistory {
         public String refund = "";
     }
 
-    private final MarketOrder order;
+    private MarketOrder order;
     private final Findings findings;
     private final List<Leg> legs;
     private @Nullable ShownOrder shown;
@@ -56,6 +56,11 @@ public final class OrderHistory {
 
     public void broken(Promise promise, String facts) {
         findings.broken(promise, "order " + order.id() + ' ' + facts);
+    }
+
+    /** Its client has been told that the leg can't be charged, and so doesn't ship it. */
+    public void drop(int leg) {
+        order = order.dropping(leg);
     }
 
     public MarketOrder order() {

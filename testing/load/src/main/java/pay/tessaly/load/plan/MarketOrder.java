@@ -141,6 +141,13 @@ public record MarketOrder(
                 random.nextDouble() < mix.goodwill() ? refund / 2 : 0);
     }
 
+    public MarketOrder dropping(int number) {
+        List<Leg> changed = new ArrayList<>(legs);
+        Leg leg = legs.get(number);
+        changed.set(number, new Leg(leg.seller, leg.amount, leg.fee, leg.tax, Fate.DROPPED, leg.captured, leg.refund, leg.payable, leg.payableUs, leg.funded, leg.goodwill));
+        return new MarketOrder(id, currency, challenge, refundsAll, changed, isRetried);
+    }
+
     /** What the card pays. */
     public long total() {
         return legs.stream().mapToLong(leg -> leg.amount - leg.funded).sum();

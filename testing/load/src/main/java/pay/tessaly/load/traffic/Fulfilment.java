@@ -30,6 +30,9 @@ final class Fulfilment {
     private static final long MAX_CHALLENGE_MS = 3000;
     private static final long READ_AFTER_MS = 500;
 
+    /** The fake Stripe's. */
+    private static final long LEAST_CHARGE = 50;
+
     private final Stage stage;
     private final Client client;
     private final Consumer<String> toGateways;
@@ -164,7 +167,8 @@ final class Fulfilment {
     }
 
     private void end(int number) {
-        MarketOrder.Leg leg = order.legs().get(number);
+        MarketOrder.Leg leg = history.order().legs().get(number);
+        boolean isTiny = (leg.amount() - leg.funded()) * leg.captured() < LEAST_CHARGE * leg.amount();
         OrderHistory.Leg seen = history.leg(number);
         boolean ships = leg.fate() == Fate.SHIPPED;
         calls.awaitOrder(
@@ -174,7 +178,8 @@ final class Fulfilment {
                         ships && leg.captured() < leg.amount()
                                 ? Map.of("id", "parcel", "amount", leg.captured())
                                 : Map.of(),
-                        sentUs -> seen.askedUs = Math.min(seen.askedUs, sentUs)),
+                        sentUs -> seen.askedUs = Math.min(seen.askedUs, sentUs),
+                        ships && isTiny ? () -> drop(number) : null),
                 shown -> shown.legs().get(number).hasEnded() || shown.awaitsOtherLegs(number),
                 shown -> {
                     if (shown.awaitsOtherLegs(number)) {
@@ -183,6 +188,11 @@ final class Fulfilment {
                     followUp(number, shown);
                     errandDone();
                 });
+    }
+
+    private void drop(int number) {
+        history.drop(number);
+        end(number);
     }
 
     private void followUp(int number, ShownOrder shown) {

@@ -24,8 +24,16 @@ record OrderCalls(Stage stage, Client client, OrderHistory history) {
             Json.MAPPER.readerFor(ShownOrder.class).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
     private static final long PAUSE_MS = 500;
 
-    /** @param path after the order's own */
-    record Call(String method, String path, Map<String, ?> body, LongConsumer maySave) {
+    /**
+     * @param path after the order's own
+     * @param ifNotChargeable null unless the call may be refused for its amount
+     */
+    record Call(
+            String method, String path, Map<String, ?> body, LongConsumer maySave, @Nullable Runnable ifNotChargeable) {
+        Call(String method, String path, Map<String, ?> body, LongConsumer maySave) {
+            this(method, path, body, maySave, null);
+        }
+
         Call(String method, String path) {
             this(method, path, Map.of(), _ -> {});
         }
@@ -111,6 +119,9 @@ record OrderCalls(Stage stage, Client client, OrderHistory history) {
                 }
             } else if (response.status() == 404 && known == null && call.method.equals("GET")) {
                 // Nobody said that it was saved, and its submit has been reported as overdue.
+                return;
+            } else if (call.ifNotChargeable != null && response.bodyText().contains("\"not_chargeable\"")) {
+                call.ifNotChargeable.run();
                 return;
             } else if (!refused && Connections.isDefinite(response)) {
                 fail(response.status() == 404 ? Promise.DURABLE : Promise.PROTOCOL, response);
