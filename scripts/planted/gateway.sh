@@ -39,18 +39,18 @@ plant expired-key-sent expired-keys:1 gateway/KeyBounds 'canPayTwice() && isInDo
 plant trust-key-ttl broken-bounds gateway/CallSafety 'GatewayProfile.TOLERATED_KEY_TTL_MS / 2' 86_400_000
 plant search-for-capture broken-bounds:6 gateway/HttpGateway 'profile().needsSearch(call.ref().kind())' true
 plant keep-spare-hold broken-bounds:3 gateway/HoldSearch '!spare.isEmpty()' false
-plant forget-first-reversal broken-bounds:19 gateway/InFlightCall 'made && made.succeeded()' 'made && false'
+plant forget-first-reversal broken-bounds:16 gateway/EarlierAttempt 'made.succeeded() ?' 'false ?'
 plant ignore-dropped-keys broken-bounds:3 gateway/CallDispatcher 'inFlightCall.mayHaveRunTwice()' false
 plant prove-again-after-crash crashed-proofs:1 gateway/LongProofs 'saved != null' false
 plant saved-proof-is-done crashed-proofs:1 gateway/LongProofs 'saved.leftMs() - passedMs' 0
-plant any-refund-is-whole crashed-proofs:1 gateway/LongProofs '!isWholeReversal(ref)' false
+plant any-refund-is-whole crashed-proofs:2 gateway/LongProofs 'case REFUND, PAYOUT -> true' 'case REFUND, PAYOUT -> false'
 plant prove-again handed-proofs-short-keys:4 gateway/Briefings 'briefing.lastEntry() + 1 != leader.firstEntry()' true
 plant handed-proof-is-done handed-proofs:1 gateway/CallSafety 'ending(), proofLeftMs(nowMs)' 'ending(), 0'
 plant forget-never-sent rejections:1 gateway/KeyUse '? Others.NONE_OF_THIS_CLUSTER : others' '? others : others'
 plant look-up-for-ever inherited-queue:1 gateway/InFlightCall 'enqueueAfterLookUp(this)' 'enqueue(this)'
 plant no-canary stuck-calls gateway/CallSafety 'mayHaveRun() && !isFailedByOperator()' false
 plant retry-without-pause faults:3 gateway/CallInDoubt ' && safety.maySend(nowMs)' ''
-plant fail-while-unanswered stuck-calls:1 gateway/CallSafety 'else if (bounds.isIrreversible() || !profile().promisesBounds())' 'else if (false)'
+plant fail-while-unanswered stuck-calls:1 gateway/CallSafety 'else if (bounds.isIrreversible() || !bounds.mayFailUnseen())' 'else if (false)'
 
 # Calls that rest as rows.
 plant resting-success-forgotten faults:2 gateway/RestingCalls 'call.restoreSuccess(new Text(operation, 0, operation.length));' ''

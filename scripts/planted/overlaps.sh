@@ -8,7 +8,7 @@ plant capture-a-second-hold early-captures:1 gateway/EarlyCaptures \
   '!checkout.mayCaptureEarly(orchestrator.level())' false 'authorization.earlyCaptures = captures;' '' \
   'dispatcher.startEarlyCapture(' 'send(' 'public Keys opened(' \
   'void send(pay.tessaly.money.saga.GatewayCall call) { dispatcher.gateways().of(call).gateway().send(call, 5000, _ -> {}); } public Keys opened('
-plant new-key-on-silence early-captures:19 gateway/CallSafety 'gatewayResult == GatewayResult.Nothing.KEY_SPOILED && ' ''
+plant new-key-on-silence early-captures:18 gateway/CallSafety 'gatewayResult.isStoredError() && ' ''
 plant capture-key-as-new early-captures:10 gateway/EarlyCaptures 'return Keys.MAY_BE_USED' 'return Keys.UNUSED'
 plant undo-ignores-captures early-captures:2 checkout/Compensation 'steps.capture(charge).isUnused()' false
 plant look-before-void early-captures:11 checkout/Compensation \

@@ -48,7 +48,8 @@ record Intent(JsonNode json, JsonNode charge) {
 
     /** Stripe gives one of these reasons when it cancels a hold that has run out. */
     boolean hasExpired() {
-        return List.of("automatic", "expired").contains(json.path("cancellation_reason").asString(""));
+        return List.of("automatic", "expired")
+                .contains(json.path("cancellation_reason").asString(""));
     }
 
     /** Whether it was canceled while it had a hold. The connector also cancels declined ones by itself. */

@@ -293,7 +293,14 @@ class StripeConnectorTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"49, USD, false", "50, USD, true", "30, GBP, true", "17499, HUF, false", "955, KWD, false", "950, KWD, true"})
+    @CsvSource({
+        "49, USD, false",
+        "50, USD, true",
+        "30, GBP, true",
+        "17499, HUF, false",
+        "955, KWD, false",
+        "950, KWD, true"
+    })
     void aCaptureMustBeLargeEnoughAndWhole(long amount, String currency, boolean isTaken) {
         assertThat(connector.canCapture(amount, currency)).isEqualTo(isTaken);
     }

@@ -31,7 +31,8 @@ final class RoughRelay implements Closeable {
     static final String LABEL = "tpaycheck_";
 
     private static final String OWN_LABEL = "tpay_";
-    private static final List<String> PASSED_HEADERS = List.of("idempotency-key", "idempotent-replayed", "content-type");
+    private static final List<String> PASSED_HEADERS =
+            List.of("idempotency-key", "idempotent-replayed", "content-type");
 
     private final StripeAccess stripe;
     private final byte[] authorization;

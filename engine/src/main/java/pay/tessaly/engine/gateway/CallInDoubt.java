@@ -60,7 +60,8 @@ final class CallInDoubt {
         this.dispatcher = dispatcher;
         scheduler = call.scheduler;
         // A new leader may inherit very many captures, so their checkouts are read only after a stored error.
-        boolean fitsTwice = call.kind == OperationRef.Kind.CAPTURE || dispatcher.longProofs().fitsTwice(call.ref());
+        boolean fitsTwice = call.kind == OperationRef.Kind.CAPTURE
+                || dispatcher.longProofs().fitsTwice(call.ref());
         safety = new CallSafety(scheduler.gateway().profile(), call.kind, fitsTwice, use, scheduler.safeWindowMs());
     }
 

@@ -80,8 +80,7 @@ final class CallSafety {
     private boolean isOfShippedGoods;
 
     /** It starts with a look-up or a closing, unless {@link #firstUsed} follows. */
-    CallSafety(
-            GatewayProfile profile, OperationRef.Kind kind, boolean fitsTwice, KeyUse use, long replayWindowMs) {
+    CallSafety(GatewayProfile profile, OperationRef.Kind kind, boolean fitsTwice, KeyUse use, long replayWindowMs) {
         this.kind = kind;
         this.use = use;
         bounds = new KeyBounds(profile, kind, fitsTwice, use, replayWindowMs);
@@ -336,18 +335,12 @@ final class CallSafety {
             // This copy had no effect, so it starts no key's life, and an outage leaves nothing to prove.
             return OptionalLong.empty();
         }
-        use.unanswered();
-        boolean isReplay = gatewayResult == GatewayResult.Nothing.ERROR_REPLAYED;
-        if (isReplay) {
-            use.replayed();
-        }
+        use.unanswered(gatewayResult == GatewayResult.Nothing.ERROR_REPLAYED);
         if (closesKeys() && state instanceof Live) {
             stopReplays();
             return OptionalLong.empty();
         }
-        return (isReplay || gatewayResult == GatewayResult.Nothing.KEY_SPOILED) && state instanceof Live
-                ? onStoredError(nowMs)
-                : OptionalLong.empty();
+        return gatewayResult.isStoredError() && state instanceof Live ? onStoredError(nowMs) : OptionalLong.empty();
     }
 
     /**
@@ -399,7 +392,7 @@ final class CallSafety {
             stopReplays();
         } else if (!mayHaveRun() && (profile().promisesBounds() || !isOfShippedGoods)) {
             become(new RuledOut(Outcome.Result.DECLINED, withSlack(bounds.outwaitedMs())));
-        } else if (bounds.isIrreversible() || (!profile().promisesBounds() && kind != OperationRef.Kind.AUTHORIZATION)) {
+        } else if (bounds.isIrreversible() || !bounds.mayFailUnseen()) {
             become(new LookingUp());
             raise(Doubt.UNPROVABLE);
         } else {
@@ -498,10 +491,7 @@ final class CallSafety {
 
     /** Whether a look-up is proof whatever the gateway promises of time. */
     boolean needsNoBounds() {
-        return state instanceof RuledOut
-                || (state instanceof Outwaiting && kind == OperationRef.Kind.AUTHORIZATION)
-                || (state instanceof Outwaiting && ending() == Outcome.Result.KEY_DEAD && bounds.isHarmlessTwice())
-                || (state instanceof HoldVoided && !profile().needsSearch(kind));
+        return bounds.areNeedlessIn(state);
     }
 
     private boolean isBounded() {

@@ -1,9 +1,9 @@
 package pay.tessaly.engine.gateway;
 
-import pay.tessaly.money.saga.Outcome;
 import java.util.Optional;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
 
 /**
  * If an attempt at a reversal gave the money back unseen, every later one is declined. So each decline searches for one attempt so

@@ -76,6 +76,10 @@ public sealed interface GatewayResult {
         return this instanceof Decided decided && decided.succeeded();
     }
 
+    default boolean isStoredError() {
+        return this == Nothing.KEY_SPOILED || this == Nothing.ERROR_REPLAYED;
+    }
+
     /** Whether the gateway has dealt with the request. */
     default boolean isAnswer() {
         return result() != Meters.CallResult.NO_ANSWER && !(this instanceof Throttled);

@@ -1,8 +1,8 @@
 package pay.tessaly.engine.gateway;
 
-import java.util.function.BiPredicate;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;

@@ -1,10 +1,10 @@
 package pay.tessaly.engine.gateway;
 
-import pay.tessaly.http.Response;
 import java.util.List;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.engine.json.JsonValue;
 import pay.tessaly.http.Headers;
+import pay.tessaly.http.Response;
 import pay.tessaly.http.RetryAfter;
 
 /**

@@ -1,6 +1,7 @@
 package pay.tessaly.engine.gateway;
 
 import pay.tessaly.money.saga.OperationRef;
+import pay.tessaly.money.saga.Outcome;
 
 /**
  * What a gateway's profile says of the copies under one call's key: until when one may be sent, and from when all of them show.
@@ -8,8 +9,7 @@ import pay.tessaly.money.saga.OperationRef;
  * @param fitsTwice see {@link LongProofs#fitsTwice}
  * @param replayWindowMs for this long after the key's first use, a copy arrives before the key is forgotten
  */
-record KeyBounds(
-        GatewayProfile profile, OperationRef.Kind kind, boolean fitsTwice, KeyUse use, long replayWindowMs) {
+record KeyBounds(GatewayProfile profile, OperationRef.Kind kind, boolean fitsTwice, KeyUse use, long replayWindowMs) {
     boolean canPayTwice() {
         return profile.canPayTwice(kind, fitsTwice);
     }
@@ -23,6 +23,24 @@ record KeyBounds(
             case AUTHORIZATION, VOID -> true;
             case CAPTURE -> profile.listsCaptures() && (profile.oneCapture() || !fitsTwice);
             case REVERSAL, REFUND, PAYOUT -> !fitsTwice;
+        };
+    }
+
+    /** Whether an empty look-up may fail a call that may have run. A hold that shows up later is voided. */
+    boolean mayFailUnseen() {
+        return profile.promisesBounds() || kind == OperationRef.Kind.AUTHORIZATION;
+    }
+
+    /** Whether a look-up is proof in this state whatever the gateway promises of time. */
+    boolean areNeedlessIn(CallState state) {
+        return switch (state) {
+            case CallState.RuledOut _ -> true;
+            case CallState.Outwaiting waiting ->
+                waiting.ending() == Outcome.Result.KEY_DEAD
+                        ? isHarmlessTwice()
+                        : kind == OperationRef.Kind.AUTHORIZATION;
+            case CallState.HoldVoided _ -> !profile.needsSearch(kind);
+            default -> false;
         };
     }
 

@@ -54,14 +54,14 @@ final class KeyUse {
         reach(hasUnansweredCopy() ? Own.TWO_MAY_HAVE_RUN : Own.ALL_REFUSED);
     }
 
-    /** The last copy got no answer, or one that doesn't say what it did. */
-    void unanswered() {
+    /**
+     * The last copy got no answer, or one that doesn't say what the key did.
+     *
+     * @param isReplay it only got what an earlier copy had stored, so nothing waits for it
+     */
+    void unanswered(boolean isReplay) {
         reach(Own.ONE_MAY_HAVE_RUN);
-    }
-
-    /** The last copy only got what an earlier one had stored, so nothing waits for it. */
-    void replayed() {
-        lastSentMs = sentBeforeMs;
+        lastSentMs = isReplay ? sentBeforeMs : lastSentMs;
     }
 
     private void reach(Own next) {

@@ -59,7 +59,7 @@ record LongProofs(
 
     /** Gives the call's safety an answer to a copy that shows no operation, and saves the wait that this starts. */
     void onSent(OperationRef ref, CallSafety safety, GatewayResult answer, long nowMs) {
-        if (ref.kind() == OperationRef.Kind.CAPTURE && answer == GatewayResult.Nothing.KEY_SPOILED) {
+        if (ref.kind() == OperationRef.Kind.CAPTURE && answer.isStoredError()) {
             safety.weigh(fitsTwice(ref));
         }
         safety.onSent(answer, nowMs).ifPresent(leftMs -> save(ref, SpoiledKeys.Cause.STORED_ERROR, leftMs));

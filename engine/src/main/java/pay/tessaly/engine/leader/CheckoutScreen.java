@@ -1,12 +1,12 @@
 package pay.tessaly.engine.leader;
 
-import pay.tessaly.base.FeatureLevel;
-import pay.tessaly.engine.gateway.Gateways;
 import org.jspecify.annotations.Nullable;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
 import pay.tessaly.engine.gateway.Calls;
 import pay.tessaly.engine.gateway.GatewayEntry;
 import pay.tessaly.engine.gateway.GatewayRoster;
+import pay.tessaly.engine.gateway.Gateways;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.CheckoutCommand;

@@ -235,7 +235,9 @@ class CallSafetyTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = {"AUTHORIZATION", "VOID"}, mode = EnumSource.Mode.EXCLUDE)
+    @EnumSource(
+            names = {"AUTHORIZATION", "VOID"},
+            mode = EnumSource.Mode.EXCLUDE)
     void aGatewayWithNoBoundsGetsNoSecondKeyAndFailsNothingThatMayHaveRun(Kind kind) {
         CallSafety spoiled = firstSentAtZero(UNBOUNDED, kind);
         assertThat(play(spoiled, KEY_SPOILED, KEY_SPOILED)).isEqualTo("open");

@@ -1,6 +1,5 @@
 package pay.tessaly.money.checkout;
 
-import pay.tessaly.money.saga.Step;
 import static pay.tessaly.money.checkout.CheckoutSteps.NO_LEG;
 
 import java.util.List;
@@ -18,6 +17,7 @@ import pay.tessaly.money.saga.OperationRef.Kind;
 import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Requester;
 import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.Step;
 import pay.tessaly.money.saga.Steps;
 import pay.tessaly.money.saga.Stored;
 

@@ -144,7 +144,20 @@ public record MarketOrder(
     public MarketOrder dropping(int number) {
         List<Leg> changed = new ArrayList<>(legs);
         Leg leg = legs.get(number);
-        changed.set(number, new Leg(leg.seller, leg.amount, leg.fee, leg.tax, Fate.DROPPED, leg.captured, leg.refund, leg.payable, leg.payableUs, leg.funded, leg.goodwill));
+        changed.set(
+                number,
+                new Leg(
+                        leg.seller,
+                        leg.amount,
+                        leg.fee,
+                        leg.tax,
+                        Fate.DROPPED,
+                        leg.captured,
+                        leg.refund,
+                        leg.payable,
+                        leg.payableUs,
+                        leg.funded,
+                        leg.goodwill));
         return new MarketOrder(id, currency, challenge, refundsAll, changed, isRetried);
     }
 

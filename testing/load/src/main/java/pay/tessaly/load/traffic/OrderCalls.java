@@ -29,7 +29,11 @@ record OrderCalls(Stage stage, Client client, OrderHistory history) {
      * @param ifNotChargeable null unless the call may be refused for its amount
      */
     record Call(
-            String method, String path, Map<String, ?> body, LongConsumer maySave, @Nullable Runnable ifNotChargeable) {
+            String method,
+            String path,
+            Map<String, ?> body,
+            LongConsumer maySave,
+            @Nullable Runnable ifNotChargeable) {
         Call(String method, String path, Map<String, ?> body, LongConsumer maySave) {
             this(method, path, body, maySave, null);
         }

@@ -122,6 +122,7 @@ public final class Marketplace implements Scenario {
                     .forEach(leg -> end(order, leg));
         }
         settle();
+        sellers.orders().forEach(this::cancelUnchargeable);
         sellers.orders().forEach(order -> Violation.unless(order.isFinal(), "all its legs have ended: %s", order));
         awaitReconciled();
         journal = new JournalReader(world).readToEnd();
@@ -133,6 +134,22 @@ public final class Marketplace implements Scenario {
             sellers.capture(order, leg);
         } else {
             sellers.signal(order, order.path(leg, "cancel"), "");
+        }
+    }
+
+    /** Stripe takes no capture under 50, so such a leg is refused at once, and is never declined for it later. */
+    private void cancelUnchargeable(MarketOrder order) {
+        for (Leg leg : order.legs) {
+            if (order.status(leg).equals("pending")
+                    && order.repliesTo(leg, "capture").stream()
+                            .anyMatch(reply -> reply.text("code").equals("not_chargeable"))) {
+                sellers.signal(order, order.path(leg, "cancel"), "");
+                settle();
+            }
+            Violation.unless(
+                    !order.shown(leg).path("decline_code").asString("").equals("amount_too_small"),
+                    "a leg was declined for its amount: %s",
+                    order);
         }
     }
 

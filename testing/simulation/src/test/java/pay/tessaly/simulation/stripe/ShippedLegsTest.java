@@ -1,10 +1,10 @@
 package pay.tessaly.simulation.stripe;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
@@ -15,8 +15,8 @@ class ShippedLegsTest {
     private static final String ORDER = "/v1/checkouts/c";
 
     private final Timeline time = new Timeline(1, null);
-    private final World world = new World(
-            time, Shape.small(time).withNodes(3, 0).withReplicas(3, 3).withShards(1, 1));
+    private final World world =
+            new World(time, Shape.small(time).withNodes(3, 0).withReplicas(3, 3).withShards(1, 1));
 
     ShippedLegsTest() {
         world.gateway().playStripe();
@@ -25,15 +25,21 @@ class ShippedLegsTest {
     }
 
     private String order(String path, String legs) {
-        String order = "{'shopper': 'u', 'currency': 'USD', 'capture': 'manual', 'payment_method': 'pm_once', 'legs': [%s]}";
+        String order =
+                "{'shopper': 'u', 'currency': 'USD', 'capture': 'manual', 'payment_method': 'pm_once', 'legs': [%s]}";
         return world.client()
-                .await("PUT", path + "?wait=9&until=authorized", order.formatted(legs).replace('\'', '"'))
+                .await(
+                        "PUT",
+                        path + "?wait=9&until=authorized",
+                        order.formatted(legs).replace('\'', '"'))
                 .text("status");
     }
 
     /** Gives the code of the refusal, or empty. */
     private String end(String seller, String verb, String body) {
-        return world.client().await("POST", ORDER + "/legs/" + seller + '/' + verb, body).text("code");
+        return world.client()
+                .await("POST", ORDER + "/legs/" + seller + '/' + verb, body)
+                .text("code");
     }
 
     private List<String> statuses() {

@@ -1,6 +1,5 @@
 package pay.tessaly.simulation.world;
 
-import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Set;
@@ -10,6 +9,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
+import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.http.Request;
 import tools.jackson.databind.JsonNode;
