@@ -27,7 +27,8 @@ import pay.tessaly.money.saga.Reply;
  * Keeps one shard's part of a run within what a provider lets its account pay out now. A sale's money is pending there for days, and a
  * payout of it would be declined. So a seller who doesn't fit is {@link Postponed}, unless too little is on its way.
  *
- * <p>The shards go one after another, or each would count on the same money. What older runs wait for comes first, or they might never
+ * <p>The shards and the runs go one after another, or each would count on the same money. A sweep begins once no earlier shard has
+ * accounts left in any run, and no later one is in the middle of its own. What older runs wait for comes first, or they might never
  * get it. Nothing rests on this but the number of declines.
  */
 final class AvailableFunds {
@@ -56,6 +57,7 @@ final class AvailableFunds {
     private boolean hasReading;
     private long readMs;
     private int doneAtReading;
+    private int examinedAtReading;
     private long nextReadMs = Long.MIN_VALUE;
     private long pauseMs = FIRST_PAUSE_MS;
     private boolean isReading;
@@ -82,7 +84,7 @@ final class AvailableFunds {
         int allowed = wanted;
         if (pending > 0 && !sweeps.mayPostpone()) {
             allowed = sweeps.affordable(sweep, spare, wanted);
-        } else if (pending > 0 && !sweeps.canAdvance(sweep, spare)) {
+        } else if (sweeps.mayPostpone() && !isLifted(sweep) && !sweeps.canAdvance(sweep, spare)) {
             allowed = 0;
         }
         if (allowed > 0) {
@@ -103,10 +105,15 @@ final class AvailableFunds {
     }
 
     /** For the step that {@link #allow} has just allowed. */
-    Ceiling ceilingOfStep() {
-        long later = whole;
+    Ceiling ceilingOfStep(Sweep sweep) {
+        long later = pending > 0 ? whole : Long.MAX_VALUE;
         whole = Long.MAX_VALUE;
-        return pending > 0 && sweeps.mayPostpone() ? new Ceiling(Math.max(0, ceiling), later) : Ceiling.NONE;
+        return sweeps.mayPostpone() ? new Ceiling(Math.max(0, ceiling), later, isLifted(sweep)) : Ceiling.NONE;
+    }
+
+    /** That nothing is pending holds only for those who were postponed before the reading. Another seller may have sold since. */
+    private boolean isLifted(Sweep sweep) {
+        return hasReading && pending == 0 && sweeps.progress(sweep.run()).examined() == examinedAtReading;
     }
 
     private int doneBy(Sweep sweep) {
@@ -117,12 +124,13 @@ final class AvailableFunds {
     private void read(Sweep sweep) {
         isReading = true;
         long paid = amountOf(sweeps.progress(sweep.run()), Fate.PAID);
-        long older =
-                sweeps.waits(sweep.run(), sweep.currency(), sweep.startedMs()).ofOlderRuns();
+        examinedAtReading = sweeps.progress(sweep.run()).examined();
+        long claimed =
+                sweeps.waits(sweep.run(), sweep.currency(), sweep.startedMs()).ofOtherRuns();
         List<Shard> others = reactor.view().placement().shards(ShardKinds.LEDGER).stream()
                 .filter(each -> each.id() < shard || (each.id() > shard && sweeps.mayPostpone()))
                 .toList();
-        readInTurn(sweep, new ArrayList<>(others), paid - older, new ArrayList<>());
+        readInTurn(sweep, new ArrayList<>(others), paid - claimed, new ArrayList<>());
     }
 
     /**
@@ -149,8 +157,9 @@ final class AvailableFunds {
             if (asked < shard) {
                 earlier.add(waits);
             }
-            if (asked > shard || other.isOver() || (other.accounts() > 0 && other.examined() == other.accounts())) {
-                readInTurn(sweep, others, base - amountOf(other, Fate.PENDING) - waits.ofOlderRuns(), earlier);
+            boolean yields = examinedAtReading == 0 && (asked < shard ? waits.hasOtherRun() : waits.isOtherBegun());
+            if ((asked > shard || other.isThrough()) && !yields) {
+                readInTurn(sweep, others, base - amountOf(other, Fate.PENDING) - waits.ofOtherRuns(), earlier);
             } else {
                 tryLater();
             }

@@ -6,6 +6,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.placement.Placement;
 import pay.tessaly.cluster.placement.Shard;
@@ -74,6 +75,9 @@ public final class RunDriver {
     private final @Nullable ProviderLine line;
 
     private final Map<String, AvailableFunds> available = new HashMap<>();
+
+    /** The open runs that only wait for payouts. */
+    private final Set<String> through = new TreeSet<>();
 
     private boolean stepping;
     private boolean asking;
@@ -199,7 +203,7 @@ public final class RunDriver {
             AvailableFunds atProvider = available.computeIfAbsent(
                     sweep.run(), _ -> new AvailableFunds(reactor, shard, finance.sweeps(), line));
             room = atProvider.allow(sweep, Math.min(most, room));
-            ceiling = atProvider.ceilingOfStep();
+            ceiling = atProvider.ceilingOfStep(sweep);
         }
         int wanted = Math.min(most, ready + room);
         int granted = leader.holdsLease() ? gate.take(sweep.gateway(), shut, wanted) : 0;
@@ -224,13 +228,16 @@ public final class RunDriver {
     }
 
     private void startDueRuns(long wallMs) {
-        if (finance.schedules().anyDue(wallMs)) {
-            propose(new FinanceCommand.StartDueRuns());
+        through.removeIf(
+                id -> finance.runs().open().stream().noneMatch(run -> run.id().equals(id)));
+        List<String> passed = finance.sweeps().mayPostpone() ? List.copyOf(through) : List.of();
+        if (finance.schedules().anyDue(wallMs, passed)) {
+            propose(new FinanceCommand.StartDueRuns(passed));
         }
-        for (Schedule due : finance.schedules().dueByCron(wallMs)) {
+        for (Schedule due : finance.schedules().dueByCron(wallMs, passed)) {
             Timetable times = Timetable.of(due.plan());
             long timeMs = Math.max(due.nextAtMs(), times.lastTimeBy(wallMs));
-            propose(new FinanceCommand.StartCronRun(due.id(), timeMs, times.nextAfter(wallMs)));
+            propose(new FinanceCommand.StartCronRun(due.id(), timeMs, times.nextAfter(wallMs), passed));
         }
     }
 
@@ -250,6 +257,8 @@ public final class RunDriver {
                 Progress sum = Progress.sum(parts);
                 if (sum.isOver()) {
                     propose(new FinanceCommand.FinishRun(run.id(), sum));
+                } else if (run.canceled() || parts.stream().allMatch(Progress::isThrough)) {
+                    through.add(run.id());
                 }
             }
         }));

@@ -9,9 +9,10 @@ import pay.tessaly.base.Encoder;
  *
  * @param now the most that its paid and pending payouts may add up to. A seller who doesn't fit is {@link Postponed}
  * @param later all that the provider has, with what is pending. A seller who was postponed before this step waits for no more than that
+ * @param isLifted nothing is on its way, so those sellers are paid whether they fit or not
  */
-public record Ceiling(long now, long later) implements Encodable {
-    public static final Ceiling NONE = new Ceiling(Long.MAX_VALUE, Long.MAX_VALUE);
+public record Ceiling(long now, long later, boolean isLifted) implements Encodable {
+    public static final Ceiling NONE = new Ceiling(Long.MAX_VALUE, Long.MAX_VALUE, true);
 
     public boolean isNone() {
         return equals(NONE);
@@ -19,10 +20,10 @@ public record Ceiling(long now, long later) implements Encodable {
 
     @Override
     public void write(Encoder out) {
-        out.number(now).number(later);
+        out.number(now).number(later).flag(isLifted);
     }
 
     static Ceiling read(Decoder in) {
-        return new Ceiling(in.number(), in.number());
+        return new Ceiling(in.number(), in.number(), in.flag());
     }
 }

@@ -127,7 +127,7 @@ public final class Finance implements Encodable {
             case FinanceCommand.SettleDebt(Entry entry, String reason) ->
                 byHand(entry, nowMs, () -> debts.settle(entry, reason, restore().isBeforeResume(), nowMs, effects));
             case FinanceCommand.StopSchedule(String id) -> schedules.stop(id, effects);
-            case FinanceCommand.StartDueRuns() -> schedules.startDue(nowMs);
+            case FinanceCommand.StartDueRuns(List<String> through) -> schedules.startDue(through, nowMs);
             case FinanceCommand.Delivered(long number) -> notices.delivered(number);
             case FinanceCommand.Notify(List<FinanceCommand> several) -> {
                 several.forEach(each -> apply(each, nowMs, effects));

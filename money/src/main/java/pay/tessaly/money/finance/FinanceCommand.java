@@ -238,11 +238,14 @@ public sealed interface FinanceCommand extends Encodable {
         }
     }
 
-    /** @param timeMs the latest of the schedule's times that has come */
-    record StartCronRun(String schedule, long timeMs, long nextAtMs) implements FinanceCommand {
+    /**
+     * @param timeMs the latest of the schedule's times that has come
+     * @param through see {@link Schedules#anyDue}
+     */
+    record StartCronRun(String schedule, long timeMs, long nextAtMs, List<String> through) implements FinanceCommand {
         @Override
         public FeatureLevel since() {
-            return FeatureLevel.V0_7;
+            return through.isEmpty() ? FeatureLevel.V0_7 : FeatureLevel.V0_8;
         }
     }
 
@@ -272,7 +275,13 @@ public sealed interface FinanceCommand extends Encodable {
 
     record StopSchedule(String id) implements FinanceCommand {}
 
-    record StartDueRuns() implements FinanceCommand {}
+    /** @param through see {@link Schedules#anyDue} */
+    record StartDueRuns(List<String> through) implements FinanceCommand {
+        @Override
+        public FeatureLevel since() {
+            return through.isEmpty() ? FeatureLevel.V0_2 : FeatureLevel.V0_8;
+        }
+    }
 
     /** Every ledger shard has this one of the {@link Notices}. */
     record Delivered(long number) implements FinanceCommand {}
@@ -327,8 +336,8 @@ public sealed interface FinanceCommand extends Encodable {
                     out.number(chosenAtMs);
                 }
             }
-            case StartCronRun(String schedule, long timeMs, long nextAtMs) ->
-                out.number(40).text(schedule).number(timeMs).number(nextAtMs);
+            case StartCronRun(String schedule, long timeMs, long nextAtMs, List<String> through) ->
+                writeStart(40, 63, through, out).text(schedule).number(timeMs).number(nextAtMs);
             case SetSettings set -> {
                 set.terms.write(out.number(41).text(set.seller));
                 set.requester.write(out.number(set.ifVersion));
@@ -346,10 +355,14 @@ public sealed interface FinanceCommand extends Encodable {
             case TakeLoans(long clusterId, String currency, List<Loans.Total> totals) ->
                 out.number(61).number(clusterId).text(currency).list(totals, Loans.Total::write);
             case StopSchedule(String id) -> out.number(12).text(id);
-            case StartDueRuns() -> out.number(13);
+            case StartDueRuns(List<String> through) -> writeStart(13, 62, through, out);
             case Delivered(long number) -> out.number(14).number(number);
             case Notify(List<FinanceCommand> notices) -> out.number(15).list(notices, FinanceCommand::write);
         }
+    }
+
+    private static Encoder writeStart(int tag, int tagWithRuns, List<String> through, Encoder out) {
+        return through.isEmpty() ? out.number(tag) : out.number(tagWithRuns).list(through, (run, to) -> to.text(run));
     }
 
     static FinanceCommand read(Decoder in) {
@@ -372,7 +385,7 @@ public sealed interface FinanceCommand extends Encodable {
             case 10 -> Advance.readTerms(in);
             case 11, 46 -> AddSchedule.readTerms(tag == 46, in);
             case 12 -> new StopSchedule(in.text());
-            case 13 -> new StartDueRuns();
+            case 13, 62 -> new StartDueRuns(tag == 13 ? List.of() : in.list(Decoder::text));
             case 14 -> new Delivered(in.number());
             case 16 -> new RemitIfHeld(Remit.readTerms(in));
             case 17, 45 -> new ClaimTax(Adjust.readTerms(tag == 45, in), HeldTax.Reading.read(in));
@@ -385,7 +398,10 @@ public sealed interface FinanceCommand extends Encodable {
             case 31 -> new CountRecovered(in.text());
             case 60 -> new Lend(in.number(), in.text(), Loans.Total.read(in));
             case 61 -> new TakeLoans(in.number(), in.text(), in.list(Loans.Total::read));
-            case 40 -> new StartCronRun(in.text(), in.number(), in.number());
+            case 40, 63 -> {
+                List<String> through = tag == 40 ? List.of() : in.list(Decoder::text);
+                yield new StartCronRun(in.text(), in.number(), in.number(), through);
+            }
             case 41 -> new SetSettings(in.text(), SellerTerms.read(in), in.number(), Requester.read(in));
             case 42 -> new ReleaseReserves(in.count());
             case 43 -> new SettleDebt(Entry.read(in), in.text());

@@ -18,19 +18,22 @@ public final class Postponed implements Encodable {
     /**
      * What one shard's sweeps wait for.
      *
-     * @param ofOlderRuns in the same currency
+     * @param ofOtherRuns what older ones in the same currency wait for, and what any other has pending
      * @param least the smallest of this run's amounts, or {@link Long#MAX_VALUE}
+     * @param hasOtherRun whether another in that currency has accounts left
+     * @param isOtherBegun whether such a one has examined any
      */
-    public record Waits(long ofOlderRuns, long sum, long least) implements Encodable {
-        public static final Waits NONE = new Waits(0, 0, Long.MAX_VALUE);
+    public record Waits(long ofOtherRuns, long sum, long least, boolean hasOtherRun, boolean isOtherBegun)
+            implements Encodable {
+        public static final Waits NONE = new Waits(0, 0, Long.MAX_VALUE, false, false);
 
         @Override
         public void write(Encoder out) {
-            out.number(ofOlderRuns).number(sum).number(least);
+            out.number(ofOtherRuns).number(sum).number(least).flag(hasOtherRun).flag(isOtherBegun);
         }
 
         public static Waits read(Decoder in) {
-            return new Waits(in.number(), in.number(), in.number());
+            return new Waits(in.number(), in.number(), in.number(), in.flag(), in.flag());
         }
     }
 

@@ -92,6 +92,11 @@ public final class Progress implements Encodable {
         return examined;
     }
 
+    /** For one shard: whether it has heard of the run, and has no account left to examine. */
+    public boolean isThrough() {
+        return over || (accounts > 0 && examined == accounts);
+    }
+
     public boolean isOver() {
         return over;
     }

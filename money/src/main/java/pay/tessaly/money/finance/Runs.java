@@ -46,6 +46,11 @@ public final class Runs implements Encodable {
         return open.size() >= MAX_OPEN || notices.isFull();
     }
 
+    /** The other half is kept for the schedules that have none open, and for clients. */
+    boolean isHalfFull() {
+        return open.size() >= MAX_OPEN / 2;
+    }
+
     Reply start(String id, Terms terms, String schedule, long nowMs, Effects effects) {
         Run known = find(id);
         if (known != null) {

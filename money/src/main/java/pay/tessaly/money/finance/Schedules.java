@@ -14,7 +14,10 @@ import pay.tessaly.money.saga.Effects;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
 
-/** The home shard's schedules. Times that pass in an outage, or while the last run goes on, make one run together. */
+/**
+ * The home shard's schedules. Times that pass in an outage, or while the last run has accounts left, make one run together. A run that
+ * only waits for some payouts holds no later one up. Below V0_8 it does, since no leader names it as {@code through}.
+ */
 public final class Schedules implements Encodable {
     private static final int MAX_ACTIVE = 200;
 
@@ -63,35 +66,39 @@ public final class Schedules implements Encodable {
         return Finance.found(find(id));
     }
 
-    public boolean anyDue(long nowMs) {
-        return active.values().stream().anyMatch(schedule -> !schedule.plan().isCron() && isDue(schedule, nowMs));
+    /** @param through the open runs that have examined all their accounts, or were canceled */
+    public boolean anyDue(long nowMs, List<String> through) {
+        return active.values().stream()
+                .anyMatch(schedule -> !schedule.plan().isCron() && isDue(schedule, nowMs, through));
     }
 
-    public List<Schedule> dueByCron(long nowMs) {
+    public List<Schedule> dueByCron(long nowMs, List<String> through) {
         return active.values().stream()
-                .filter(schedule -> schedule.plan().isCron() && isDue(schedule, nowMs))
+                .filter(schedule -> schedule.plan().isCron() && isDue(schedule, nowMs, through))
                 .toList();
     }
 
     /** A second copy finds the schedule past that time, and starts nothing. */
     Reply startByCron(FinanceCommand.StartCronRun asked, long nowMs) {
         Schedule schedule = active.get(asked.schedule());
-        if (schedule != null && isDue(schedule, asked.timeMs())) {
+        if (schedule != null && isDue(schedule, asked.timeMs(), asked.through())) {
             active.put(schedule.id(), new Schedule(schedule.id(), schedule.plan(), asked.nextAtMs(), false));
             runs.start(schedule.runIdAt(asked.timeMs()), schedule.plan().terms(), schedule.id(), nowMs, Effects.NONE);
         }
         return Verdict.OK;
     }
 
-    private boolean isDue(Schedule schedule, long nowMs) {
+    private boolean isDue(Schedule schedule, long nowMs, List<String> through) {
         return nowMs >= schedule.nextAtMs()
                 && !runs.isFull()
-                && runs.open().stream().noneMatch(run -> run.schedule().equals(schedule.id()));
+                && runs.open().stream()
+                        .filter(run -> run.schedule().equals(schedule.id()))
+                        .allMatch(run -> through.contains(run.id()) && !runs.isHalfFull());
     }
 
-    Reply startDue(long nowMs) {
+    Reply startDue(List<String> through, long nowMs) {
         for (Map.Entry<String, Schedule> each : active.entrySet()) {
-            if (!each.getValue().plan().isCron() && isDue(each.getValue(), nowMs)) {
+            if (!each.getValue().plan().isCron() && isDue(each.getValue(), nowMs, through)) {
                 Schedule next = each.getValue().after(nowMs);
                 each.setValue(next);
                 runs.start(next.lastRunId(), next.plan().terms(), next.id(), nowMs, Effects.NONE);

@@ -105,6 +105,11 @@ public final class Sweep {
         return startedMs;
     }
 
+    /** Runs that start in one commit go by their ids. */
+    boolean isBefore(String otherRun, long otherStartedMs) {
+        return startedMs == otherStartedMs ? run.compareTo(otherRun) < 0 : startedMs < otherStartedMs;
+    }
+
     /** Of its paid and pending payouts. */
     public long sumOfPayouts() {
         return progress.of(Fate.PAID)

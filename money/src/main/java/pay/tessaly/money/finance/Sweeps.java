@@ -122,12 +122,20 @@ public final class Sweeps implements Encodable {
     /** @param startedMs the run's, on the shard that asks */
     public Postponed.Waits waits(String run, String currency, long startedMs) {
         Sweep own = open.get(run);
-        long older = open.values().stream()
-                .filter(each -> !each.equals(own) && each.currency().equals(currency) && each.startedMs < startedMs)
-                .mapToLong(each -> each.postponed.sum())
+        List<Sweep> others = open.values().stream()
+                .filter(each -> !each.equals(own) && each.currency().equals(currency))
+                .toList();
+        long claimed = others.stream()
+                .mapToLong(each -> each.progress.of(Fate.PENDING).amount().longValue()
+                        + (each.isBefore(run, startedMs) ? each.postponed.sum() : 0))
                 .sum();
         Postponed waiting = own == null ? new Postponed() : own.postponed;
-        return new Postponed.Waits(older, waiting.sum(), waiting.least());
+        return new Postponed.Waits(
+                claimed,
+                waiting.sum(),
+                waiting.least(),
+                others.stream().anyMatch(Sweep::hasAccountsLeft),
+                others.stream().anyMatch(each -> each.hasAccountsLeft() && each.progress.examined > 0));
     }
 
     private Parts parts(Sweep sweep, String seller) {
@@ -228,7 +236,9 @@ public final class Sweeps implements Encodable {
                 sweep.progress.examined == step.from() ? sweep.pending.size() + step.maxPayouts() - ready.size() : 0;
         for (String seller : sweep.postponed.sellers()) {
             long amount = sweep.postponed.of(seller);
-            if (!sweep.canceled && sweep.pending.size() < mostPending && sweep.fits(amount, step.ceiling())) {
+            if (!sweep.canceled
+                    && sweep.pending.size() < mostPending
+                    && (step.ceiling().isLifted() || sweep.fits(amount, step.ceiling()))) {
                 sweep.postponed.remove(seller);
                 SellerAccounts next = requireNonNull(journal.balances().find(seller, sweep.currency()));
                 examine(sweep, next, Math.min(amount, dues.to(next, sweep.terms)), step, nowMs, effects);

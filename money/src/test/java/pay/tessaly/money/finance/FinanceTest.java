@@ -183,17 +183,27 @@ class FinanceTest {
     }
 
     @Test
+    void runsThatOnlyWaitHoldTheirScheduleUpOnceTheyTakeHalfOfAllPlaces() {
+        apply(new AddSchedule("hourly", new Schedule.Plan(TERMS, 3_600_000, 0)));
+        for (int hour = 0; hour < 60; hour++) {
+            desk.nowMs += 3_600_000;
+            apply(new StartDueRuns(finance().runs().open().stream().map(Run::id).toList()));
+        }
+        assertThat(finance().runs().open()).hasSize(50);
+    }
+
+    @Test
     void missedTimesMakeOneRunAndRunsOfAScheduleDontOverlap() {
-        apply(new AddSchedule("hourly", new Schedule.Plan(TERMS, 3_600_000, 0)), new StartDueRuns());
+        apply(new AddSchedule("hourly", new Schedule.Plan(TERMS, 3_600_000, 0)), new StartDueRuns(List.of()));
         assertThat(finance().runs().open()).isEmpty();
 
         desk.nowMs += 5 * 3_600_000 + 1;
-        apply(new StartDueRuns());
+        apply(new StartDueRuns(List.of()));
         desk.nowMs += 3_600_000;
-        apply(new StartDueRuns());
+        apply(new StartDueRuns(List.of()));
         assertThat(finance().runs().open()).extracting(Run::id).containsExactly("hourly-20270115T130000Z");
 
-        apply(new FinishRun("hourly-20270115T130000Z", Progress.sum(List.of())), new StartDueRuns());
+        apply(new FinishRun("hourly-20270115T130000Z", Progress.sum(List.of())), new StartDueRuns(List.of()));
         assertThat(finance().runs().open()).extracting(Run::id).containsExactly("hourly-20270115T140000Z");
     }
 

@@ -102,11 +102,11 @@ class LostScheduleTest {
     }
 
     /** A restored cluster's runs start beside the payouts that it has found, so a later run that paid says nothing of those. Before
-     * the next time it makes the lost run itself again, and the schedule waits for that one's payouts.
+     * the next time it makes the lost run itself again, whose pending payouts hold no later run up.
      */
     @ParameterizedTest
-    @CsvSource({"100000, 400", "130000, 450"})
-    void norAfterASecondRestoreFromTheSameBackup(long lostAfterMs, int payouts) {
+    @ValueSource(longs = {100_000, 130_000})
+    void norAfterASecondRestoreFromTheSameBackup(long lostAfterMs) {
         for (int sale = 0; sale < 8; sale++) {
             shop.sell("first" + sale, sellers(50 * sale));
         }
@@ -120,7 +120,7 @@ class LostScheduleTest {
         shop.world.time().passMs(30_000);
         shop.sell("later", sellers(0));
         shop.world.time().passMs(70_000);
-        assertThat(shop.made(OperationType.PAYOUT)).hasSize(payouts);
+        assertThat(shop.made(OperationType.PAYOUT)).hasSize(450);
 
         shop.restoreAndPromote();
         shop.order("later", "", sellers(0));

@@ -2,6 +2,7 @@ package pay.tessaly.simulation.stripe;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -82,12 +83,52 @@ class WaitingRunTest {
     }
 
     @Test
+    void aScheduleGoesOnWhileItsRunWaits() {
+        sell("big", 50_000);
+        call("PUT", "/v1/payout-schedules/often", "{'currency':'USD','every_s':10}");
+        time.passMs(35_000);
+        assertThat(world.client().get("/v1/payout-runs").findValuesAsString("schedule"))
+                .hasSize(3);
+    }
+
+    @Test
     void aCancelListsTheSellerWhoWaits() {
         call("POST", "/v1/payout-runs/r/cancel", "");
         time.passMs(5000);
         assertThat(summaryOf("r")).isEqualTo("canceled, paid 5400, declined 0");
         assertThat(run("r/unpaid").path("unpaid"))
                 .hasToString("[{\"seller\":\"big\",\"reason\":\"canceled\",\"amount\":45000}]");
+    }
+
+    @Test
+    void aRunThatSawNothingPendingWaitsForWhatIsSoldDuringAPause() {
+        time.passMs(2 * PENDING_MS);
+        call("POST", "/v1/intake/payouts/pause", "");
+        call("PUT", "/v1/payout-runs/next", "{'currency':'USD'}");
+        time.passMs(3000);
+        sell("big", 200_000);
+        call("POST", "/v1/intake/payouts/resume", "");
+        time.passMs(3 * PENDING_MS);
+        assertThat(summaryOf("next")).isEqualTo("completed, paid 180000, declined 0");
+    }
+
+    @Test
+    void twoRunsDoNotCountOnTheSameMoney() {
+        time.passMs(2 * PENDING_MS);
+        for (String group : List.of("daily", "weekly")) {
+            world.gateway().setTerms("{\"pending_ms\": %d}".formatted(group.equals("daily") ? 0 : PENDING_MS));
+            for (int seller = 0; seller < 8; seller++) {
+                call("PUT", "/v1/sellers/" + group + seller + "/settings", "{'payout_group':'%s'}".formatted(group));
+                sell(group + seller, 10_000);
+            }
+        }
+        // The first run's transfers then queue, and have yet to leave the balance when the second reads it.
+        world.gateway().setTerms("{\"endpoint_rate\": 1}");
+        for (String group : List.of("daily", "weekly")) {
+            call("PUT", "/v1/payout-runs/" + group, "{'currency':'USD','group':'%s'}".formatted(group));
+        }
+        time.passMs(3 * PENDING_MS);
+        assertThat(List.of("daily", "weekly")).map(this::summaryOf).containsOnly("completed, paid 72000, declined 0");
     }
 
     private void sell(String seller, long amount) {
