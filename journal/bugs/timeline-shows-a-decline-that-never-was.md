@@ -8,9 +8,8 @@ timeline.
 **Cause.** The saga ends the step of a challenge that it gives up as it ends a declined one, and the timeline showed the
 step's state.
 
-**Fix.** The timeline says `abandoned`. Only such an authorization is followed by a void, so the records of earlier
-releases show it too. A checkout's `attempts` still say `declined` there, since programs branch on those three values,
-and the console words that row by the timeline.
+**Fix.** The timeline says `abandoned`. It first inferred that from the void that follows, and now
+[reads a stored flag](attempts-show-a-decline-that-never-was.md).
 
 **Cost.** None.
 

@@ -54,13 +54,20 @@ public final class AttemptsJson {
         if (!latest.isUnused()) {
             json.writeStartObject()
                     .writeNumberProperty("number", number)
-                    .writeStringProperty(
-                            "status", latest.isOpen() ? "pending" : latest.isDeclined() ? "declined" : "authorized");
+                    .writeStringProperty("status", statusOfLatest(steps));
             NoteViews.declineCode(latest, json);
             GatewayJson.write(checkout.gateway(), checkout.key(), roster, json);
             end(steps.tender(), roster, showsTokens, json);
         }
         json.writeEndArray();
+    }
+
+    private static String statusOfLatest(CheckoutSteps steps) {
+        if (steps.isHoldAbandoned()) {
+            return "abandoned";
+        }
+        Step latest = steps.authorization();
+        return latest.isOpen() ? "pending" : latest.isDeclined() ? "declined" : "authorized";
     }
 
     private static void end(Tender tender, GatewayRoster roster, boolean showsTokens, JsonBuffer json) {

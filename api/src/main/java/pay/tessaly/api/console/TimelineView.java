@@ -156,21 +156,16 @@ record TimelineView(Exchange exchange, Inspection inspection) {
         if (step.isOpen()) {
             json.writeStringProperty("status", "open").writeNumberProperty("open_for_ms", ageMs(step.sinceMs()));
         } else {
-            json.writeStringProperty("status", step.hasSucceeded() ? "succeeded" : failure(kind));
+            boolean isAbandoned =
+                    kind == Kind.AUTHORIZATION && inspection.checkout().steps().isHoldAbandoned();
+            json.writeStringProperty(
+                    "status", isAbandoned ? "abandoned" : step.hasSucceeded() ? "succeeded" : "declined");
             Json.optional(json, "gateway_operation", step.operation());
             NoteViews.declineCode(step, json);
             failed.mark(step, json);
         }
         inspection.calls().stream().filter(call -> call.ref().equals(ref)).forEach(call -> progress(call, json));
         json.writeEndObject();
-    }
-
-    /** Giving up a challenge ends its authorization as a decline does. But only that is followed by a void. */
-    private String failure(Kind kind) {
-        return kind == Kind.AUTHORIZATION
-                        && !inspection.checkout().steps().voiding().isUnused()
-                ? "abandoned"
-                : "declined";
     }
 
     private static void progress(CallProgress call, JsonBuffer json) {

@@ -135,7 +135,7 @@ schemas:
     required: [number, status, gateway]
     properties:
       number: {type: integer}
-      status: {type: string, enum: [pending, authorized, declined]}
+      status: {type: string, enum: [pending, authorized, declined, abandoned], description: It is abandoned if the order ended during 3-D Secure or before the gateway had made it.}
       decline_code: {$ref: DeclineCode}
       gateway: {type: string}
       payment_method: {type: string, description: "Left out wherever the checkout's is, and if a restore has lost it."}

@@ -43,6 +43,7 @@ final class CheckoutForm {
     private static final int MAY_LOOK_WANTED = 512;
     private static final int LOST_ITS_WAIT = 1024;
     private static final int ONE_CAPTURE = 2048;
+    private static final int HOLD_IS_ABANDONED = 4096;
 
     private static final int GATEWAY = 1;
     private static final int ACTOR = 2;
@@ -76,6 +77,7 @@ final class CheckoutForm {
                         | (checkout.vouchedFor ? VOUCHED_FOR : 0)
                         | (checkout.lostItsWait ? LOST_ITS_WAIT : 0)
                         | (steps.oneCapture ? ONE_CAPTURE : 0)
+                        | (steps.holdIsAbandoned ? HOLD_IS_ABANDONED : 0)
                         | (steps.skipsVoidKeys ? SKIPS_VOID_KEYS : 0)
                         | (steps.voidNamesLegs ? VOID_NAMES_LEGS : 0)
                         | (deadlineMoved ? DEADLINE_MOVED : 0)
@@ -134,6 +136,7 @@ final class CheckoutForm {
         steps.skipsVoidKeys = (flags & SKIPS_VOID_KEYS) != 0;
         steps.holdLacksTerms = (flags & HOLD_LACKS_TERMS) != 0;
         steps.oneCapture = (flags & ONE_CAPTURE) != 0;
+        steps.holdIsAbandoned = (flags & HOLD_IS_ABANDONED) != 0;
         steps.voidNamesLegs = (flags & VOID_NAMES_LEGS) != 0;
         checkout.deadlineMs =
                 (flags & DEADLINE_MOVED) != 0 ? createdAtMs + fields.number(DEADLINE) : checkout.firstDeadlineMs();

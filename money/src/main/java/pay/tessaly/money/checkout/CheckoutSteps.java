@@ -76,6 +76,9 @@ public final class CheckoutSteps {
     /** It began below V0_5, so its authorization has no {@link HoldTerms}, since a key keeps its request. */
     boolean holdLacksTerms;
 
+    /** The order ended first, and the gateway never declined its authorization, though the step says so. Never set below V0_8. */
+    boolean holdIsAbandoned;
+
     CheckoutSteps(String checkout, Order order, GatewayNumber gateway, Steps all) {
         this.checkout = checkout;
         this.order = order;
@@ -234,8 +237,17 @@ public final class CheckoutSteps {
                             new Outcome(authorizationRef(), Outcome.Result.DECLINED, challenge.operation()),
                             context.nowMs());
             challenge = null;
+            markHoldAbandoned(context);
             open(Kind.VOID, NO_LEG, context);
         }
+    }
+
+    void markHoldAbandoned(Context context) {
+        holdIsAbandoned = context.level().atLeast(FeatureLevel.V0_8);
+    }
+
+    public boolean isHoldAbandoned() {
+        return holdIsAbandoned;
     }
 
     boolean isPaid(int leg) {

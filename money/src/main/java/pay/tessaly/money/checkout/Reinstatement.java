@@ -205,6 +205,9 @@ record Reinstatement(Checkout checkout, List<Trace> traces, Context context) {
         } else if (hold == null) {
             authorization.settle(unmade(Kind.AUTHORIZATION, NO_LEG, Outcome.Result.DECLINED), context.nowMs());
         }
+        if (authorization.isDeclined() && (isVoided || (hold == null && why != Reason.AUTHORIZATION_DECLINED))) {
+            steps().markHoldAbandoned(context);
+        }
         if (isVoided && steps().voiding().isUnused()) {
             steps().voiding().open(checkout.createdAtMs);
         }
