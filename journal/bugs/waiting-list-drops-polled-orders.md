@@ -8,8 +8,8 @@
 which in an outage takes seconds.
 
 **Fix.** From level 7, a shard first lists the idle checkouts that are awake, in the same read. A checkout that is
-parked again still moves to the head of the index, and so can be missed between two pages. A page now has 100 rows, and
-the console says so whenever the list has several.
+parked again still moves to the head of the index, and so could be missed between two pages, until
+[a second fix](waiting-list-misses-between-pages.md).
 
 **Cost.** The first read of a shard goes through its unpacked open checkouts. That wasn't timed.
 

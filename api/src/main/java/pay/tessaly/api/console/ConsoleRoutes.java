@@ -48,18 +48,9 @@ public final class ConsoleRoutes {
                 Route.searching("/v1/waiting-checkouts", WaitingCheckouts::list).alsoFor(Scope.SUPPORT),
                 new Route("GET", "/v1/checkouts/{id}/refund-preview", Access.READ, RefundPreviews::serve)
                         .alsoFor(Scope.CHECKOUT, Scope.SUPPORT),
-                new Route(
-                                "GET",
-                                "/v1/checkouts/{id}/timeline",
-                                Access.READ,
-                                exchange -> inspect(exchange, false, Runnable::run))
+                new Route("GET", "/v1/checkouts/{id}/timeline", Access.READ, ConsoleRoutes::timeline)
                         .alsoFor(Scope.CHECKOUT, Scope.SUPPORT),
-                new Route(
-                                "POST",
-                                "/v1/checkouts/{id}/redrive",
-                                Access.ADMIN,
-                                exchange ->
-                                        inspect(exchange, true, show -> new AdminActs(exchange).record(unfiled, show)))
+                new Route("POST", "/v1/checkouts/{id}/redrive", Access.ADMIN, exchange -> redrive(exchange, unfiled))
                         .judging("id")));
         routes.add(SettleRoute.ROUTE);
         routes.addAll(sandbox);
@@ -89,20 +80,24 @@ public final class ConsoleRoutes {
         return digits;
     }
 
-    private static void inspect(Exchange exchange, boolean redrive, Consumer<Runnable> beforeAnswer) {
+    private static void timeline(Exchange exchange) {
+        inspect(exchange, new InspectionQuery.One(exchange.id(3, "id"), false), Runnable::run);
+    }
+
+    private static void redrive(Exchange exchange, UnfiledActs unfiled) {
         String id = exchange.id(3, "id");
-        exchange.read(
-                exchange.placement().owner(ShardKinds.CHECKOUT, id),
-                new Query.Inspect(new InspectionQuery.One(id, redrive)),
-                answer -> {
-                    if (redrive) {
-                        LOG.atInfo()
-                                .addKeyValue("checkout", id)
-                                .log("the key {} re-drove a checkout", exchange.keyName());
-                    }
-                    var view = new TimelineView(exchange, Inspection.read(answer));
-                    List<Long> refundable = answer.remaining() == 0 ? List.of() : answer.list(Decoder::number);
-                    beforeAnswer.accept(() -> view.answer(refundable));
-                });
+        inspect(exchange, new InspectionQuery.One(id, true), show -> {
+            LOG.atInfo().addKeyValue("checkout", id).log("the key {} re-drove a checkout", exchange.keyName());
+            new AdminActs(exchange).record(unfiled, show);
+        });
+    }
+
+    /** @param then gets the step that answers with the timeline */
+    private static void inspect(Exchange exchange, InspectionQuery.One query, Consumer<Runnable> then) {
+        exchange.read(exchange.placement().owner(ShardKinds.CHECKOUT, query.id()), new Query.Inspect(query), answer -> {
+            var view = new TimelineView(exchange, Inspection.read(answer));
+            List<Long> refundable = answer.remaining() == 0 ? List.of() : answer.list(Decoder::number);
+            then.accept(() -> view.answer(refundable));
+        });
     }
 }

@@ -29,18 +29,21 @@ final class WaitingCheckouts {
     private final List<Inspection> found = new ArrayList<>();
     private int shard;
     private long before;
+    private long startEnd;
 
     private WaitingCheckouts(Exchange exchange) {
         this.exchange = exchange;
         shards = exchange.placement().shards(ShardKinds.CHECKOUT);
         limit = exchange.target().whole("limit", 1, MAX_LIMIT, DEFAULT_LIMIT);
         startedMs = exchange.reactor().loop().nowMs();
-        long[] place = Cursor.ofPage(exchange, 2).positions();
+        Cursor cursor = Cursor.ofPage(exchange, 2);
+        long[] place = cursor.positions();
         if (place[0] < 0 || place[0] >= shards.size()) {
             throw Problem.invalid("after", "is not a cursor of this list");
         }
         shard = (int) place[0];
         before = place[1];
+        startEnd = cursor.marks().length == 0 ? before : cursor.marks()[0];
     }
 
     static void list(Exchange exchange) {
@@ -54,10 +57,17 @@ final class WaitingCheckouts {
             show();
             return;
         }
-        var query = new InspectionQuery.Parked(before, limit - found.size());
+        boolean isWhole = exchange.placement().featureLevel().atLeast(FeatureLevel.V0_8);
+        if (before < 0 && !isWhole) {
+            throw Problem.unavailable("this node has yet to learn of the upgrade");
+        }
+        InspectionQuery query = isWhole
+                ? new InspectionQuery.Waiting(before, startEnd, limit - found.size())
+                : new InspectionQuery.Parked(before, limit - found.size());
         exchange.read(shards.get(shard), new Query.Inspect(query), answer -> {
             found.addAll(answer.list(Inspection::read));
             before = answer.number();
+            startEnd = isWhole ? answer.number() : before;
             shard += before == ParkedSagas.NO_POSITION ? 1 : 0;
             step();
         });
@@ -70,7 +80,10 @@ final class WaitingCheckouts {
             Json.optional(
                     json.writeBooleanProperty("more", more),
                     "next",
-                    more ? new Cursor(0, new long[] {shard, before}).text(exchange.placement()) : "");
+                    more
+                            ? new Cursor(0, new long[] {shard, before}, new long[] {startEnd})
+                                    .text(exchange.placement())
+                            : "");
         });
     }
 }

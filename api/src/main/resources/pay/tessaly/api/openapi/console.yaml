@@ -42,10 +42,10 @@ calls:
     answers: {200: InspectedCheckouts}
   GET /v1/waiting-checkouts:
     operationId: listWaitingCheckouts
-    summary: The checkouts that wait for a shopper's 3-D Secure, or to be captured
+    summary: The checkouts that wait for a shopper's 3-D Secure or another card, or to be captured
     description: >-
-      They come shard by shard, and a page may be short or empty before the last. One that changes or is polled between
-      pages may be left out, or come twice.
+      They come shard by shard, and a page may be short or empty before the last. The pages have every checkout that
+      waits all the while, unless its hold expires. One that its client changes between pages may come twice.
     query: [after]
     parameters:
       - {name: limit, in: query, schema: {type: integer, minimum: 1, maximum: 100, default: 50}}
@@ -147,7 +147,7 @@ schemas:
       amount: {$ref: Total}
       attempt: {type: integer}
       reference: {type: string}
-      status: {type: string, enum: [open, succeeded, declined, abandoned], description: An authorization is abandoned if its order ended during 3-D Secure.}
+      status: {type: string, enum: [open, succeeded, declined, abandoned], description: An authorization is abandoned if its order ended during 3-D Secure or before the gateway had made it.}
       open_for_ms: {$ref: Count}
       gateway_operation: {type: string}
       decline_code: {$ref: DeclineCode}
@@ -294,7 +294,7 @@ schemas:
       replicas_behind: {$ref: Count}
   CheckoutsOverview:
     type: object
-    description: "`open` leaves out those that are `waiting` for a shopper's 3-D Secure, or to be captured."
+    description: "`open` leaves out those that are `waiting` for a shopper's 3-D Secure or another card, or to be captured."
     properties:
       open: {$ref: Count}
       waiting: {$ref: Count}

@@ -27,6 +27,7 @@ import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.engine.metrics.StepSampler;
 import pay.tessaly.engine.query.Callback;
+import pay.tessaly.engine.query.InspectionQuery;
 import pay.tessaly.engine.query.Instruction;
 import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.RecoveryStage;
@@ -392,6 +393,20 @@ public final class CheckoutLeader extends SagaLeader {
             }
         } else {
             super.follow(instruction, reply);
+        }
+    }
+
+    @Override
+    void inspect(InspectionQuery query, Consumer<Answer> reply) {
+        if (!(query instanceof InspectionQuery.Waiting asked)) {
+            super.inspect(query, reply);
+            return;
+        }
+        WaitingList list = inspector.waiting(asked, context.reactor().loop().wallMs());
+        if (list.isOfRestless()) {
+            surveys.add(list, reply);
+        } else {
+            reply.accept(Answer.ok(list.result()::writeReply));
         }
     }
 

@@ -18,7 +18,6 @@ import pay.tessaly.money.checkout.Orchestrator;
 import pay.tessaly.money.checkout.RefundPreview;
 import pay.tessaly.money.reconcile.LateFact;
 import pay.tessaly.money.saga.OperationName;
-import pay.tessaly.money.saga.ParkedSagas;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Verdict;
 
@@ -51,8 +50,10 @@ public final class Inspector {
     Reply answer(InspectionQuery query) {
         return switch (query) {
             case InspectionQuery.One(String id, boolean redrive) -> one(id, redrive);
-            case InspectionQuery.Stuck _, InspectionQuery.StuckTransfers _, InspectionQuery.PendingAs _ ->
-                throw new IllegalArgumentException("that query is answered in slices");
+            case InspectionQuery.Stuck _,
+                    InspectionQuery.StuckTransfers _,
+                    InspectionQuery.PendingAs _,
+                    InspectionQuery.Waiting _ -> throw new IllegalArgumentException("that query is answered in slices");
             case InspectionQuery.Recent(int limit) -> {
                 List<String> own =
                         finished.stream().filter(orchestrator.ownership()::owns).toList();
@@ -104,47 +105,20 @@ public final class Inspector {
         return Reply.of(out -> out.list(legs, RefundPreview::write));
     }
 
+    /** What a node asks for below V0_8. It misses a challenge that is polled meanwhile. */
     private Reply parked(long before, int limit) {
         List<Inspection> found = new ArrayList<>();
-        boolean listsAwake = orchestrator.level().atLeast(FeatureLevel.V0_8);
-        long next = listsAwake && before <= ParkedSagas.NO_POSITION ? addAwake(before, limit, found) : before;
-        long end = next < 0
-                ? next
-                : orchestrator.parkedHolds().visitBefore(next, id -> {
-                    if (orchestrator.ownership().owns(id)
-                            && !(listsAwake && orchestrator.isInMemory(id))
-                            && current(id).isIdle()) {
-                        found.add(inspect(current(id)));
-                    }
-                    return found.size() < limit;
-                });
+        long end = orchestrator.parkedHolds().visitBefore(before, history.end(), id -> {
+            if (orchestrator.ownership().owns(id) && current(id).isIdle()) {
+                found.add(inspect(current(id)));
+            }
+            return found.size() < limit;
+        });
         return Reply.of(out -> out.list(found, Inspection::write).number(end));
     }
 
-    /**
-     * A checkout leaves the index of the parked while its challenge is read, which lasts as long as an outage. Those come first, by
-     * their {@link #rankOf ranks}.
-     *
-     * @return the rank to go on below, or the start of the parked if the page has room for one
-     */
-    private long addAwake(long below, int limit, List<Inspection> found) {
-        List<Checkout> awake = orchestrator
-                .awakeHolds()
-                .filter(each -> rankOf(each) < below)
-                .sorted(Comparator.comparingLong(Inspector::rankOf).reversed())
-                .toList();
-        if (awake.size() < limit) {
-            awake.forEach(each -> found.add(inspect(each)));
-            return ParkedSagas.NO_POSITION;
-        }
-        long last = rankOf(awake.get(limit - 1));
-        awake.stream().takeWhile(each -> rankOf(each) >= last).forEach(each -> found.add(inspect(each)));
-        return last;
-    }
-
-    /** It is negative, and so is never taken for a position. */
-    private static long rankOf(Checkout checkout) {
-        return ~Integer.toUnsignedLong(checkout.key().hashCode());
+    WaitingList waiting(InspectionQuery.Waiting asked, long wallMs) {
+        return new WaitingList(asked, orchestrator, history, wallMs, this::inspect);
     }
 
     private Checkout current(String id) {

@@ -242,7 +242,7 @@ public abstract class SagaLeader implements SagaDuty, BackupHold {
         }
     }
 
-    private void inspect(InspectionQuery query, Consumer<Answer> reply) {
+    void inspect(InspectionQuery query, Consumer<Answer> reply) {
         long wallMs = context.reactor().loop().wallMs();
         switch (query) {
             case InspectionQuery.Stuck(InspectionQuery.Wanted wanted) ->

@@ -21,7 +21,15 @@ final class SagaSurveys {
 
     /** One query's. A saga may change between its visit and the result. */
     interface Survey {
+        /** Runs in the turn that lists the open sagas. */
+        default void begin() {}
+
         void visit(Saga open);
+
+        /** Takes a step of the survey's own after the visits, or returns false if it has none left. */
+        default boolean goOn() {
+            return false;
+        }
 
         Reply result();
     }
@@ -57,6 +65,7 @@ final class SagaSurveys {
         }
         walking.addAll(waiting);
         waiting.clear();
+        walking.forEach(each -> each.survey.begin());
         slices.forEach(sagas.openKeys().iterator(), this::visit, () -> answer(startMs));
     }
 
@@ -71,8 +80,10 @@ final class SagaSurveys {
         slices.repeat(
                 () -> !walking.isEmpty(),
                 () -> {
-                    Asked asked = walking.removeFirst();
-                    asked.reply.accept(Answer.ok(asked.survey.result()::writeReply));
+                    if (!walking.getFirst().survey.goOn()) {
+                        Asked asked = walking.removeFirst();
+                        asked.reply.accept(Answer.ok(asked.survey.result()::writeReply));
+                    }
                 },
                 () -> {
                     long nowMs = slices.loop().nowMs();

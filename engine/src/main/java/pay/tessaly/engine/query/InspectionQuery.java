@@ -85,6 +85,14 @@ public sealed interface InspectionQuery extends Encodable {
     /** Gives a list of parked checkouts, and then what {@link pay.tessaly.money.saga.ParkedSagas#visitBefore} returns. Since V0_7. */
     record Parked(long before, int limit) implements InspectionQuery {}
 
+    /**
+     * Gives a list of waiting checkouts, and then the first two fields of the next query. They are 0 at the start and at the end. Since V0_8.
+     *
+     * @param before a rank if it is negative, and otherwise a position
+     * @param startEnd where the history ended when the walk by positions began
+     */
+    record Waiting(long before, long startEnd, int limit) implements InspectionQuery {}
+
     int limit();
 
     @Override
@@ -97,6 +105,8 @@ public sealed interface InspectionQuery extends Encodable {
             case PreviewRefunds(String id, long amount) ->
                 out.number(8).text(id).number(amount);
             case Parked(long before, int limit) -> out.number(9).number(before).number(limit);
+            case Waiting(long before, long startEnd, int limit) ->
+                out.number(11).number(before).number(startEnd).number(limit);
             case PendingAs(String operation) -> out.number(7).text(operation);
             case FailedLate(String id, List<String> operations) ->
                 out.number(6).text(id).list(operations, (each, to) -> to.text(each));
@@ -115,6 +125,7 @@ public sealed interface InspectionQuery extends Encodable {
             case 7 -> new PendingAs(in.text());
             case 8 -> new PreviewRefunds(in.text(), in.number());
             case 9 -> new Parked(in.number(), in.count());
+            case 11 -> new Waiting(in.number(), in.number(), in.count());
             default -> throw MalformedException.unknown("inspection", tag);
         };
     }

@@ -365,11 +365,6 @@ public final class Orchestrator implements SagaStateMachine, Part {
         return checkouts.parked();
     }
 
-    /** The idle checkouts that aren't parked, because they were woken at a deadline. */
-    public Stream<Checkout> awakeHolds() {
-        return checkouts.active().filter(Checkout::isIdle);
-    }
-
     /** The checkouts that wait only for the ledger. */
     public Stream<Checkout> postingCheckouts() {
         return checkouts.active().filter(checkout -> checkout.phase() == Checkout.Phase.POSTING);

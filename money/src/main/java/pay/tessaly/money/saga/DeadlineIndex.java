@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.PriorityQueue;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -184,6 +186,25 @@ public final class DeadlineIndex implements Encodable {
                 action.accept(entries[at]);
             }
         });
+    }
+
+    /** For each page, the positions that it has now and that are due by this time. Those in memory come too, whatever their times. */
+    Stream<Supplier<LongStream>> dueBy(long dueMs) {
+        long[] inMemory = unpaged.positions().toArray();
+        return Stream.concat(
+                Stream.of(() -> LongStream.of(inMemory)),
+                cursors.stream().filter(cursor -> cursor.dueMs <= dueMs).map(cursor -> () -> dueOn(cursor, dueMs)));
+    }
+
+    /** The page may have been used up since, and have left the disk. */
+    private LongStream dueOn(Cursor cursor, long dueMs) {
+        if (history.readIfAtHand(cursor.page) == null) {
+            return LongStream.empty();
+        }
+        long[] page = readPage(cursor.page);
+        return IntStream.range(cursor.taken, page.length / 2)
+                .takeWhile(entry -> page[2 * entry] <= dueMs)
+                .mapToLong(entry -> page[2 * entry + 1]);
     }
 
     /** Its highest positions below this one, in descending order. They must have been added in ascending order. */

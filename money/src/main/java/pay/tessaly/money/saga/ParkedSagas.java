@@ -2,11 +2,12 @@ package pay.tessaly.money.saga;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
+import java.util.function.Supplier;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
@@ -121,9 +122,10 @@ public final class ParkedSagas implements Encodable {
     /**
      * Gives the keys of some parked sagas, the last parked first, for as long as the visitor returns true.
      *
+     * @param startEnd a record from here on hides none. So a saga that is parked anew during a walk is still met at its former place
      * @return the position to go on before
      */
-    public long visitBefore(long before, Predicate<String> visitor) {
+    public long visitBefore(long before, long startEnd, Predicate<String> visitor) {
         long end = before == NO_POSITION ? Long.MAX_VALUE : before;
         List<Long> positions = indexes.values().stream()
                 .flatMap(index -> index.lastBefore(end, MAX_VISITED))
@@ -131,12 +133,24 @@ public final class ParkedSagas implements Encodable {
                 .limit(MAX_VISITED)
                 .toList();
         for (long position : positions) {
-            ShardHistory.Item record = readUnlessHidden(position);
-            if (record != null && !visitor.test(record.key())) {
+            ShardHistory.Item record = history.readIfAtHand(position);
+            ShardHistory.Item later = record == null ? null : history.find(record.key(), position + 1);
+            if (record != null && (later == null || later.position() >= startEnd) && !visitor.test(record.key())) {
                 return position;
             }
         }
         return positions.size() == MAX_VISITED ? positions.getLast() : NO_POSITION;
+    }
+
+    /** The positions that the indexes of the urgent have now, hidden or not, and that are due by this time. Pages are read as they are reached. */
+    public PrimitiveIterator.OfLong urgentDueBy(long dueMs) {
+        return indexes.entrySet().stream()
+                .filter(each -> each.getKey().urgent())
+                .flatMap(each -> each.getValue().dueBy(dueMs))
+                .toList()
+                .stream()
+                .flatMapToLong(Supplier::get)
+                .iterator();
     }
 
     /** After a split. Until then the count is too high, which only costs look-ups. */
@@ -164,16 +178,11 @@ public final class ParkedSagas implements Encodable {
     }
 
     private void visitUnlessHidden(long position, Consumer<ShardHistory.Item> action) {
-        ShardHistory.Item record = readUnlessHidden(position);
-        if (record != null) {
+        // A record that an index still points to leaves the disk only once it is hidden.
+        ShardHistory.Item record = history.readIfAtHand(position);
+        if (record != null && !isHidden(record)) {
             action.accept(record);
         }
-    }
-
-    /** A record that an index still points to leaves the disk only once it is hidden. */
-    private ShardHistory.@Nullable Item readUnlessHidden(long position) {
-        ShardHistory.Item record = history.readIfAtHand(position);
-        return record == null || isHidden(record) ? null : record;
     }
 
     private boolean isHidden(ShardHistory.Item record) {

@@ -2,8 +2,11 @@ package pay.tessaly.simulation.world;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -111,19 +114,69 @@ class ConsoleReadsTest {
         }
         api.time.passMs(2000);
 
+        assertThat(listWaiting(api, 100, () -> {})).containsExactlyInAnyOrderElementsOf(waiting);
+        assertThat(api.takes("GET /v1/overview").body().at("/checkouts/waiting").asInt())
+                .isEqualTo(waiting.size());
+    }
+
+    /** Each challenge is polled twice meanwhile, and some are on a page of the index. */
+    @Test
+    void theWaitingListHasEachChallengeOnceThoughTheyArePolledBetweenItsPages() {
+        ApiWorld api = new ApiWorld();
+        List<String> waiting =
+                IntStream.range(0, 2200).mapToObj(number -> "c" + number).toList();
+        String fields =
+                "'payment_method':'tok_3ds','three_d_secure':{'return_url':'https://shop.example/back','timeout_s':3600}";
+        waiting.forEach(id -> api.takes(ApiWorld.order(id, 9, fields).replace("wait=2", "wait=2&until=action")));
+
+        assertThat(listWaiting(api, 100, () -> api.time.passMs(3000))).containsExactlyInAnyOrderElementsOf(waiting);
+    }
+
+    @Test
+    void theWaitingListKeepsAHoldWhoseLegIsCapturedBetweenItsPages() {
+        ApiWorld api = new ApiWorld();
+        List<String> waiting =
+                IntStream.range(0, 20).mapToObj(number -> "c" + number).toList();
+        waiting.forEach(id -> api.takes("PUT /v1/checkouts/" + id + "?wait=2&until=authorized"
+                + " {'shopper':'u','currency':'USD','payment_method':'t','capture':'manual',"
+                + "'legs':[{'seller':'a','amount':9},{'seller':'b','amount':9}]}"));
+
+        assertThat(listWaiting(
+                        api,
+                        5,
+                        () -> waiting.forEach(id -> api.takes("POST /v1/checkouts/" + id + "/legs/a/capture?wait=2"))))
+                .containsExactlyInAnyOrderElementsOf(waiting);
+    }
+
+    private static List<String> listWaiting(ApiWorld api, int limit, Runnable afterEachPage) {
         List<String> listed = new ArrayList<>();
         String next = "";
         do {
-            Reply page = api.takes("GET /v1/waiting-checkouts?limit=100&after=" + next);
+            Reply page = api.takes("GET /v1/waiting-checkouts?limit=" + limit + "&after=" + next);
             page.body()
                     .path("checkouts")
                     .forEach(each -> listed.add(each.path("id").asString()));
             next = page.text("next");
+            afterEachPage.run();
         } while (!next.isEmpty());
+        return listed;
+    }
 
-        assertThat(listed).containsExactlyInAnyOrderElementsOf(waiting);
-        assertThat(api.takes("GET /v1/overview").body().at("/checkouts/waiting").asInt())
-                .isEqualTo(waiting.size());
+    @Test
+    void anAttemptThatTheGatewayNeverDeclinedIsAbandoned() {
+        ApiWorld api = new ApiWorld();
+        String retried = ",'retry_until':'" + Instant.ofEpochMilli(Timeline.EPOCH_MS + 3_600_000) + "'";
+        String challenged = "'payment_method':'tok_3ds','three_d_secure':{'return_url':'https://shop.example/back'}";
+        api.takes(ApiWorld.order("challenged", 9, challenged + retried));
+        api.takes(ApiWorld.order("declined", 9, "'payment_method':'tok_decline'" + retried));
+        api.takes("POST /v1/checkouts/challenged/cancel?wait=2");
+        api.takes("POST /v1/checkouts/declined/cancel?wait=2");
+
+        Map.of("challenged", "abandoned", "declined", "declined").forEach((id, end) -> {
+            var timeline = api.takes("GET /v1/checkouts/" + id + "/timeline").body();
+            assertThat(timeline.at("/attempts/0/status").asString()).as(id).isEqualTo(end);
+            assertThat(timeline.at("/operations/0/status").asString()).as(id).isEqualTo(end);
+        });
     }
 
     /** In an outage a few calls wait very long for their first answer. */
