@@ -4,27 +4,27 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { agree, api, become, closed, key, page, press, review, see, sell, until, visit } from "./browser.js";
 
-const currency = "NZD";
+export const currency = "NZD";
 const limits = { daily_amount: { NZD: 500_000 }, approval_above: { NZD: 100 } };
 
 /** @type {(name: string, scope: string) => Promise<string>} */
-const limitedKey = async (name, scope) => (await api("POST", "/v1/keys", { name, scope, ...limits })).key;
+export const limitedKey = async (name, scope) => (await api("POST", "/v1/keys", { name, scope, ...limits })).key;
 
 /** @type {(secret: string, path: string, body: object) => Promise<string>} */
-async function askFor(secret, path, body) {
+export async function askFor(secret, path, body) {
   const { code, approval } = await api("PUT", path, body, { authorization: `Bearer ${secret}` });
   assert.equal(code, "awaiting_approval");
   return approval;
 }
 
 /** @param {RegExp} name */
-async function openApproval(name) {
+export async function openApproval(name) {
   await visit("approvals");
   await page.getByRole("row", { name }).getByRole("button", { name: "Approve" }).click();
 }
 
 /** @type {(opener: string, amount: string, reason?: string) => Promise<void>} */
-async function enter(opener, amount, reason) {
+export async function enter(opener, amount, reason) {
   await press(opener);
   await page.getByLabel(`Amount in ${currency}`).fill(amount);
   if (reason) {
@@ -33,7 +33,7 @@ async function enter(opener, amount, reason) {
 }
 
 /** @param {string} seller */
-const payable = async (seller) => (await api("GET", `/v1/sellers/${seller}/balances`)).balances[0].payable;
+export const payable = async (seller) => (await api("GET", `/v1/sellers/${seller}/balances`)).balances[0].payable;
 
 /** @param {string} seller */
 const fine = (seller) =>

@@ -13,6 +13,7 @@ import { exactlyOnceTests } from "./exactly-once.js";
 import { failureTests } from "./failures.js";
 import { assertCountsAreUnknown, healthTests } from "./health.js";
 import { onCallTests } from "./on-call.js";
+import { staleTests } from "./stale.js";
 import { statementTests } from "./statements.js";
 import { remainderTests } from "./remainders.js";
 import { reviewTests } from "./reviews.js";
@@ -176,6 +177,7 @@ approvalTests();
 riskTests();
 approverTests();
 wholeTruthTests();
+staleTests();
 
 test("kill a node and watch it come back", async () => {
   await open("Sandbox");

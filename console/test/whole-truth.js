@@ -32,11 +32,12 @@ const row = (name) => page.getByRole("row", { name });
 const challenge = (id, timeout_s) =>
   sell(id, { payment_method: "tok_3ds", three_d_secure: { return_url: base, timeout_s } });
 
-/** @type {(id: string, amount: number) => Promise<void>} */
-async function chargeBack(id, amount) {
+/** Gives the chargeback's id at the gateway. @type {(id: string, amount: number) => Promise<string>} */
+export async function chargeBack(id, amount) {
   const { operations } = await api("GET", `/v1/checkouts/${id}/timeline`);
-  await simulate("chargebacks", { operation: operations[1].gateway_operation, amount });
+  const made = await simulate("chargebacks", { operation: operations[1].gateway_operation, amount });
   await until(`/v1/checkouts/${id}`, (checkout) => checkout.charged_back === amount);
+  return made.operations[0].id;
 }
 
 export function wholeTruthTests() {

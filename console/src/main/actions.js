@@ -1,21 +1,20 @@
-// Everything that moves money.
+// Refunds, payouts, and the capture or cancel of a whole checkout.
 
 /** @import { Effect, Field } from "./dialog.js" */
 /** @import { LegPreview } from "./preview.js" */
-/** @import { Amount, Checkout, Leg, Refund, Run, Tally, Timeline, Transfer } from "./types.js" */
+/** @import { Amount, Checkout, Leg, Refund, Timeline, Transfer } from "./types.js" */
 import { atMost, minorUnits, spelledOut } from "./amounts.js";
-import { call, get, search, session, url } from "./api.js";
+import { call, get, session, url } from "./api.js";
 import { CANCEL_SAVED, sendCancel } from "./cancels.js";
 import { ask, askOnceRead, choice, input } from "./dialog.js";
 import { h } from "./dom.js";
-import { money, plural, words } from "./format.js";
-import { readHolds } from "./holds.js";
+import { money, words } from "./format.js";
 import { Once } from "./once.js";
 import { notice } from "./parts.js";
 import { checkShares, readLegPreview, readPreview, recipients } from "./preview.js";
 import { isCaptured, leftOf, readCheckout, refundableOf } from "./refunded.js";
 import { readSettings } from "./risk.js";
-import { division, nameOf, shareFields, sharesIn } from "./shares.js";
+import { division, listed, nameOf, partsOf, shareFields, sharesIn } from "./shares.js";
 import { followed } from "./toasts.js";
 
 /** Whether to offer a call that needs this scope. The node checks it again. @param {string} scope */
@@ -57,10 +56,11 @@ const outcome = (subject, list, sent, why) =>
 /** @type {(legs: Leg[], seller: string) => number} */
 const leftAt = (legs, seller) => leftOf(/** @type {Leg} */ (legs.find((leg) => nameOf(leg) === seller)));
 
-/** @type {(checkout: string, seller: string, sent: Transfer) => Promise<string>} */
+/** @type {(checkout: string, seller: string, sent: Refund) => Promise<string>} */
 export const refundOutcome = (checkout, seller, sent) =>
   outcome(
-    `Refund of ${money(sent.amount, sent.currency)} for ${checkout}`,
+    `Refund of ${money(sent.amount, sent.currency)} for ${checkout}` +
+      (sent.funding ? ` (${listed(partsOf([sent]), sent.currency)})` : ""),
     url`/v1/checkouts/${checkout}/refunds`,
     sent,
     (failed) => whyUnpaid(failed, async () => leftAt((await readCheckout(checkout)).legs, seller)),
@@ -126,22 +126,20 @@ export function refund(checkout, refunds) {
   const amountIn = (field) => minorUnits(field("amount"), currency);
   /** @param {Field} field */
   const effectOf = (field) => refundEffect(checkout, field("seller"), amountIn(field), sharesIn(field, currency));
-  let reviewed = "";
+  /** The shard refuses too large an amount itself, but divides a funded one by what is left when it arrives. @param {Field} field */
+  const reread = async (field) =>
+    legs.some((leg) => nameOf(leg) === field("seller") && leg.funding) && !(await once.isSaved())
+      ? { text: await effectOf(field).check() }
+      : undefined;
   ask(
     {
       title: `Refund checkout ${id}`,
       lead: "The fee and the tax go back in proportion, unless you give them. A refund can't be undone.",
       fields: [once.element, sellers, input(`Amount in ${currency}`, "amount"), ...shareFields(), reasonField()],
-      effect: (field) => ({ ...effectOf(field), check: async () => (reviewed = await effectOf(field).check()) }),
+      effect: (field) => ({ ...effectOf(field), reread: () => reread(field) }),
     },
     async (field) => {
       const [seller, amount] = [field("seller"), amountIn(field)];
-      // The shard refuses too large an amount itself, but divides a funded one by what is left when it arrives.
-      const isDivided = !once.isInDoubt && legs.some((leg) => nameOf(leg) === seller && leg.funding);
-      const now = isDivided ? await effectOf(field).check() : reviewed;
-      if (now !== reviewed) {
-        throw new Error(`nothing was sent, since by now it ${now} Close this and look again`);
-      }
       const sent = await once.send(
         { seller, amount, ...sharesIn(field, currency).amounts, refund_reason: field("reason") },
         WAIT,
@@ -153,12 +151,12 @@ export function refund(checkout, refunds) {
 
 const reasonField = () => input("Reason (optional)", "reason", "", false);
 
+/** Empty if only the card has paid. @type {(checkout: Checkout) => Promise<LegPreview[] | undefined>} */
+const readFunded = async ({ id, legs }) => (legs.some((leg) => isCaptured(leg) && leg.funding) ? readPreview(id) : []);
+
 /** @type {(checkout: Timeline, refunds: Refund[]) => Promise<void>} */
-export function refundAll(checkout, refunds) {
-  const isFunded = checkout.legs.some((leg) => isCaptured(leg) && leg.funding);
-  const read = isFunded ? readPreview(checkout.id) : Promise.resolve([]);
-  return askOnceRead(`Refund ${checkout.id}`, read, (preview) => askForAll(checkout, refunds, preview));
-}
+export const refundAll = (checkout, refunds) =>
+  askOnceRead(`Refund ${checkout.id}`, readFunded(checkout), (preview) => askForAll(checkout, refunds, preview));
 
 /** @type {(checkout: Timeline, refunds: Refund[], preview: LegPreview[] | undefined) => void} */
 function askForAll(checkout, refunds, preview) {
@@ -177,6 +175,19 @@ function askForAll(checkout, refunds, preview) {
         : undefined;
     },
   });
+  /** @param {LegPreview[] | undefined} legs */
+  const whoGets = (legs) => recipients(legs, currency) || "goes back to the shopper.";
+  const reread = async () => {
+    if (await once.isSaved()) {
+      return undefined;
+    }
+    const now = await readCheckout(id);
+    if (refundableOf(now) !== shown) {
+      const left = money(refundableOf(now), currency);
+      throw new Error(`nothing was sent, since ${left} remains by now; close this and look again`);
+    }
+    return { text: whoGets(await readFunded(now)) };
+  };
   ask(
     {
       title: `Refund all that remains of ${id}`,
@@ -184,16 +195,12 @@ function askForAll(checkout, refunds, preview) {
       fields: [once.element, reasonField()],
       effect: {
         sum: spelledOut(shown, currency),
-        text: recipients(preview, currency) || "goes back to the shopper.",
+        text: whoGets(preview),
         verb: `Give back ${money(shown, currency)}`,
+        reread,
       },
     },
     async (field) => {
-      // Less remains after a lost answer, and the request must then be sent again.
-      const now = refundableOf(await readCheckout(id));
-      if (now > shown || (now < shown && !once.isInDoubt)) {
-        throw new Error(`nothing was sent, since ${money(now, currency)} remains by now; close this and look again`);
-      }
       const sent = await once.send({ refund_reason: field("reason"), max_amount: checkout.refundable && shown }, WAIT);
       return outcome(
         `Refund of ${money(sent.amount, currency)} for ${id}`,
@@ -253,7 +260,8 @@ export function signal({ id, legs, total, currency }, action) {
   );
 }
 
-const SHORT_OF_FUNDS = "The gateway holds less than the sellers are due, as it does after coupons and gift cards.";
+export const SHORT_OF_FUNDS =
+  "The gateway holds less than the sellers are due, as it does after coupons and gift cards.";
 
 /** Fills itself if the gateways can't pay this much. @type {(amount: Amount, currency: string) => Element} */
 function coverNotice(amount, currency) {
@@ -297,83 +305,5 @@ export function payOut(seller, currency, payable, kept = 0) {
       }),
     },
     async (field) => payoutOutcome(seller, await once.send({ currency, amount: amountIn(field) }, WAIT)),
-  );
-}
-
-/** @param {Run} run */
-function runFate({ status, paid, currency }) {
-  const sum = `${money(paid?.amount ?? 0, currency)} to ${plural(paid?.count ?? 0, "seller")}`;
-  return { completed: `paid ${sum}`, canceled: `was canceled, having paid ${sum}` }[status] ?? "is still running";
-}
-
-/** @type {(terms: {currency: string, minimum: number, group?: string}) => Promise<{due: Tally, held: Tally, in_debt?: Tally, pay_in: Amount}>} */
-export const readRunPreview = ({ currency, minimum, group }) =>
-  get(`/v1/payout-run-preview${search({ currency, minimum: String(minimum), group })}`);
-
-/** Asks for the terms, and then shows what they come to. */
-export function startRun() {
-  ask(
-    {
-      title: "Start a payout run",
-      lead: "Every seller whose payable balance is above the minimum is paid all that they needn't keep, unless their payouts are held. A seller in a payout group is only paid by a run for it.",
-      verb: "See the total",
-      fields: [
-        input("Currency", "currency", "USD"),
-        input("Minimum", "minimum", "10"),
-        input("Payout group (optional)", "group", "", false),
-      ],
-    },
-    async (field, isOpen) => {
-      const [currency, minimum] = [field("currency").toUpperCase(), field("minimum")];
-      const terms = { currency, minimum: minorUnits(minimum, currency, 0), group: field("group") || undefined };
-      const { due, held, in_debt, pay_in } = await readRunPreview(terms);
-      const isAllHeld = (await readHolds()).length > 0;
-      if (!isOpen()) {
-        return;
-      }
-      /** @type {Once<Run>} */
-      const once = new Once(
-        "run",
-        "/v1/payout-runs",
-        (saved) => `for ${saved.currency} above ${money(saved.minimum, saved.currency)}`,
-        { fateOf: runFate, isAlike: (saved) => saved.currency === currency },
-      );
-      ask(
-        {
-          title: `Pay ${money(due.amount, currency)} to ${plural(due.count, "seller")}${terms.group ? ` of the group ${terms.group}` : ""}`,
-          lead: "The run pays each balance as it finds it, and a payout can't be undone.",
-          effect: {
-            sum: money(due.amount, currency),
-            text: `is what the balances above ${spelledOut(terms.minimum, currency)} come to now.`,
-            verb: `Pay ${money(due.amount, currency)}`,
-          },
-          fields: [
-            once.element,
-            isAllHeld && notice("warn", "All payouts are held", "The run waits, and pays once that hold is released."),
-            Number(pay_in) > 0 && notice("warn", `${money(pay_in, currency)} must be paid in first`, SHORT_OF_FUNDS),
-            held.count > 0 &&
-              notice(
-                "warn",
-                `${money(held.amount, currency)} stays unpaid`,
-                `The payouts of ${plural(held.count, "seller")} are held.`,
-              ),
-            in_debt &&
-              in_debt.count > 0 &&
-              notice(
-                "warn",
-                `${money(in_debt.amount, currency)} stays unpaid`,
-                `The payouts of ${plural(in_debt.count, "seller")} are blocked by a debt in another currency.`,
-              ),
-          ],
-        },
-        async (_, isStillOpen) => {
-          const { id } = await once.send(terms);
-          if (isStillOpen()) {
-            location.hash = url`#/payouts/${id}`;
-          }
-          return `The run ${id} has started, for about ${money(due.amount, currency)}. It is under Payouts.`;
-        },
-      );
-    },
   );
 }

@@ -1,17 +1,14 @@
 // Approving another key's request: what it would do now, and then what it did.
 
-/** @import { Effect } from "./dialog.js" */
 /** @import { Child } from "./dom.js" */
 /** @import { Approval, Hold, Run, Transfer } from "./types.js" */
-import { payoutOutcome, readRunPreview, refundOutcome } from "./actions.js";
-import { spelledOut } from "./amounts.js";
+import { payoutOutcome, refundOutcome } from "./actions.js";
 import { call, get, lookUp, url } from "./api.js";
+import { readApprovalEffect } from "./approval-effect.js";
 import { ask, askOnceRead } from "./dialog.js";
 import { h } from "./dom.js";
-import { money, plural } from "./format.js";
 import { readHolds } from "./holds.js";
 import { code, facts, notice } from "./parts.js";
-import { readLegPreview, recipients } from "./preview.js";
 import { subjectOf } from "./requests.js";
 import { readSettings, settingsFacts } from "./risk.js";
 
@@ -27,37 +24,6 @@ export function terms(approval) {
     h("div", {}, code(`${method} ${path}`)),
     ...Object.entries(body).map(([field, value]) => h("div.quiet", {}, `${field}: ${JSON.stringify(value)}`)),
   ];
-}
-
-/** @type {(approval: Approval) => Promise<Effect>} */
-async function effectOf(approval) {
-  const { kind, checkout = "", seller = "", amount, currency } = subjectOf(approval);
-  const { body = {} } = approval.request;
-  if (kind === "Payout run") {
-    const { due } = await readRunPreview({ currency, minimum: body.minimum ?? 0, group: body.group });
-    const text = `is what it would pay now, to ${plural(due.count, "seller")}. It pays each balance as it finds it.`;
-    return { sum: money(due.amount, currency), text, verb: "Approve it" };
-  }
-  if (!amount) {
-    return { text: "It can let any amount be paid.", verb: "Approve it" };
-  }
-  const moved = { sum: spelledOut(amount, currency), verb: `Approve ${money(amount, currency)}` };
-  if (kind === "Refund") {
-    const leg = await readLegPreview(checkout, seller || body.platform, amount);
-    const whom =
-      leg && leg.amount < amount
-        ? `is asked for, but only ${money(leg.amount, currency)} is left, so it would fail.`
-        : recipients(leg && [leg], currency) || "goes back to the shopper.";
-    return { ...moved, text: `${whom} The platform bears ${money(body.platform_share, currency)} of it.` };
-  }
-  /** @type {Record<string, string>} */
-  const texts = {
-    Payout: `goes to the bank of ${seller}.`,
-    Repayment: `is booked as repaid by ${seller}.`,
-    "Write-off": `of the debt of ${seller} becomes the platform's loss.`,
-    Adjustment: `is debited to ${body.debit}, and credited to ${body.credit}.`,
-  };
-  return { ...moved, text: texts[kind] ?? "is moved." };
 }
 
 /** What it would replace, or what stands in its way. @type {(approval: Approval) => Promise<Child>} */
@@ -97,32 +63,32 @@ async function outcomeOf(approval) {
     : refundOutcome(checkout, seller || approval.request.body?.platform, { ...made, currency });
 }
 
-/** Otherwise the approval would read as made, though what has the id is another's. @param {Approval} approval */
-async function requireFreeId(approval) {
+/** Undefined if approving it can move nothing more. @param {Approval} approval */
+async function reread(approval) {
   const { kind, path } = subjectOf(approval);
   const isTaken = CREATIONS.includes(kind) && (await lookUp(path));
-  if (
-    isTaken &&
-    /** @type {Approval} */ (await get(url`/v1/approvals/${approval.id}`)).status === "awaiting_approval"
-  ) {
+  /** @type {Approval} */
+  const { status } = await get(url`/v1/approvals/${approval.id}`);
+  // It would read as made, though what has the id is another's.
+  if (isTaken && status === "awaiting_approval") {
     throw new Error("nothing was approved, since another request has taken this one's id; reject it");
   }
+  return !isTaken && ["awaiting_approval", "approved"].includes(status) ? readApprovalEffect(approval) : undefined;
 }
 
 /** @param {Approval} approval */
 export function approve(approval) {
   const title = `Approve the request of ${approval.key}`;
-  const read = Promise.all([effectOf(approval), present(approval)]);
+  const read = Promise.all([readApprovalEffect(approval), present(approval)]);
   askOnceRead(title, read, ([effect, now]) =>
     ask(
       {
         title,
         lead: "It is made at once, and the books name both keys.",
         fields: h("div.stack", {}, h("div", {}, terms(approval)), now),
-        effect,
+        effect: { ...effect, reread: () => reread(approval) },
       },
       async () => {
-        await requireFreeId(approval);
         /** @type {Approval} */
         const decided = await call("POST", url`/v1/approvals/${approval.id}/approve`);
         if (decided.error_detail) {

@@ -5,7 +5,7 @@ import { Problem, beginAttempts } from "./api.js";
 import { fieldsAround, form, h } from "./dom.js";
 import { sentence } from "./format.js";
 import { newId } from "./once.js";
-import { button } from "./parts.js";
+import { button, notice } from "./parts.js";
 import { CHANGED, tellFailure, tellSuccess } from "./toasts.js";
 
 /** @typedef {(name: string) => string} Field */
@@ -15,7 +15,12 @@ import { CHANGED, tellFailure, tellSuccess } from "./toasts.js";
  * @property {string} [sum]
  * @property {string} text
  * @property {string} verb for the button
+ * @property {string} [title] for a dialog whose title has the sum
+ * @property {[title: string, detail: string][]} [warnings]
  * @property {() => Promise<string | void>} [check] asks the cluster before it is shown. It may throw, or give a better text
+ * @property {() => Promise<Partial<Effect> | undefined>} [reread] for one that the request alone doesn't fix. It is asked
+ *   when the user agrees, and if it differs, it is shown and nothing is sent. It gives undefined if the request is saved already
+ * @property {boolean} [isEstimate] its sum moves with every sale, so a new one is shown only once. A further warning always is
  */
 
 /**
@@ -55,12 +60,13 @@ export function ask(question, action) {
     h("dialog", { "aria-label": title, onclose: () => dialog.remove() })
   );
   const error = h("p.error", { role: "alert" });
-  /** @param {Element} pressed */
-  const run = async (pressed) => {
+  /** @type {Run} */
+  const run = async (pressed, guard) => {
     pressed.toggleAttribute("disabled", true);
     beginAttempts(requestId);
     error.textContent = "";
     try {
+      await guard?.();
       const done = await action(fieldsAround(error), () => dialog.open);
       if (done) {
         tellSuccess(done);
@@ -111,47 +117,89 @@ function showError(error, failure) {
   error.nextElementSibling?.scrollIntoView({ block: "nearest" });
 }
 
-/** @typedef {{shown?: Element, buttons: Element[], submit: () => unknown, edit?: () => unknown}} Controls */
+/** @typedef {(pressed: Element, guard?: () => Promise<void>) => unknown} Run The guard comes first, and may throw. */
+/** @typedef {{shown?: Child, buttons: Element[], submit: () => unknown, edit?: () => unknown}} Controls */
 
-/** @type {(verb: string, run: (pressed: Element) => unknown) => Controls} */
+/** @type {(verb: string, run: Run) => Controls} */
 function withoutEffect(verb, run) {
   const confirm = h("button.button.primary", {}, verb);
   return { buttons: [confirm], submit: () => run(confirm) };
+}
+
+/** @type {(seen: Effect, now: Effect) => boolean} */
+const hasNewWarning = ({ warnings: known = [] }, { warnings = [] }) =>
+  warnings.some(([, detail]) => known.every(([, each]) => each !== detail));
+
+/** @type {(seen: Effect, now: Effect) => string} */
+function changeOf(seen, now) {
+  if (now.sum !== seen.sum) {
+    return `${now.sum} ${now.text}`;
+  }
+  return now.sum && now.text !== seen.text ? `it ${now.text}` : "it is as shown above.";
 }
 
 /**
  * The button that pays doesn't submit the form and is never given the focus, so Enter in a field can't reach it. Nor can
  * the second half of a double click.
  *
- * @type {(effect: Effect | ((field: Field) => Effect), run: (pressed: Element) => unknown, error: Element) => Controls}
+ * @type {(effect: Effect | ((field: Field) => Effect), run: Run, error: Element) => Controls}
  */
 function withEffect(effect, run, error) {
   const shown = /** @type {HTMLElement} */ (h("div.effect", { role: "status" }));
+  const warned = h("div.stack");
   const review = h("button.button.primary", {}, "Review");
   const confirm = /** @type {HTMLButtonElement} */ (
     button(
       "",
-      (event) => /** @type {MouseEvent} */ (event).detail < 2 && confirm.form?.reportValidity() && run(confirm),
+      (event) =>
+        /** @type {MouseEvent} */ (event).detail < 2 && confirm.form?.reportValidity() && run(confirm, requireAsStated),
       "primary",
     )
   );
   const current = () => (typeof effect === "function" ? effect(fieldsAround(shown)) : effect);
   let agreed = "";
+  /** @type {Effect | undefined} What the user sees. */
+  let stated;
+  let wasRestated = false;
   /** @param {Effect} [next] */
-  const show = (next, text = next?.text) => {
-    agreed = next ? JSON.stringify(next) : "";
-    shown.replaceChildren(...(next ? [h("strong", {}, next.sum), h("p", {}, text)] : []));
+  const state = (next) => {
+    stated = next;
+    warned.replaceChildren(...(next?.warnings ?? []).map(([title, detail]) => notice("warn", title, detail)));
+    shown.replaceChildren(...(next ? [h("strong", {}, next.sum), h("p", {}, next.text)] : []));
     confirm.textContent = next?.verb ?? "";
     confirm.toggleAttribute("hidden", !next);
     review.toggleAttribute("hidden", Boolean(next));
   };
+  /** @type {(next?: Effect, text?: string | void) => void} */
+  const show = (next, text) => {
+    agreed = next ? JSON.stringify(next) : "";
+    state(next && { ...next, text: text || next.text });
+  };
+  async function requireAsStated() {
+    const seen = stated;
+    if (!seen?.reread) {
+      return;
+    }
+    const now = { ...seen, ...(await seen.reread()) };
+    if (stated !== seen || !shown.isConnected) {
+      throw new Error("the dialog was changed or closed before anything was sent");
+    }
+    if (seen.isEstimate && wasRestated ? hasNewWarning(seen, now) : JSON.stringify(now) !== JSON.stringify(seen)) {
+      wasRestated = true;
+      state(now);
+      if (now.title) {
+        confirm.form?.querySelector("h2")?.replaceChildren(now.title);
+      }
+      throw new Error(`nothing was sent, since by now ${changeOf(seen, now)} Agree again if you mean that`);
+    }
+  }
   const submit = async () => {
     try {
       const next = current();
       const text = next.check && (await next.check());
       // The fields may have changed meanwhile.
       if (JSON.stringify(current()) === JSON.stringify(next)) {
-        show(next, text || next.text);
+        show(next, text);
         error.textContent = "";
         shown.tabIndex = -1;
         shown.focus();
@@ -172,5 +220,5 @@ function withEffect(effect, run, error) {
     }
   };
   show(typeof effect === "function" ? undefined : effect);
-  return { shown, buttons: [review, confirm], submit, edit };
+  return { shown: [warned, shown], buttons: [review, confirm], submit, edit };
 }

@@ -80,5 +80,13 @@ const withLimit = (text) =>
     .replace("key's approval_above", "key's threshold")
     .replace("key's daily_amount", "key's daily amount");
 
+/** The node names a wrong field as the API does, and a time in seconds. @param {string} text */
+const withField = (text) =>
+  text
+    .replace(/^reserve\.hold_s .* to (\d+)$/, (_, most) => `a reserve can be held for up to ${most / 86_400} days`)
+    .replace(/^if_version isn't the settings' version.*/, "the settings have been changed; close this and look again")
+    .replace(/^[a-z]+(_[a-z]+)+(?= (must|looks|is) )/, (field) => `the ${field.replaceAll("_", " ")}`);
+
 /** @param {unknown} error */
-export const sentence = (error) => `${capital(withLimit(error instanceof Error ? error.message : String(error)))}.`;
+export const sentence = (error) =>
+  `${capital(withField(withLimit(error instanceof Error ? error.message : String(error))))}.`;

@@ -104,10 +104,8 @@ export class Once {
   /** @type {(answer: unknown) => T} */
   #shaped = (answer) => this.ofEntry?.(answer) ?? /** @type {T} */ (answer);
 
-  /** After a lost answer, the same request must be sent again, whatever has changed. */
-  get isInDoubt() {
-    return this.#wasSent;
-  }
+  /** Whether the id of a request whose answer was lost is in use, so that sending it again can move nothing more. */
+  isSaved = async () => this.#wasSent && Boolean(await this.#find(this.#number));
 
   /** @param {{id: string}} request @returns {number} 0 unless it is of the present history */
   #numberOf({ id }) {
@@ -188,6 +186,33 @@ export class Once {
     Boolean(await this.#find(this.#number)) ||
     (await awaitedIn(this.list)).some((each) => this.#numberOf(each) === this.#number);
 
+  /** A lost request may still arrive, so it can't move to another number. Sent again under its own, it would take that from the approval. */
+  async #requireNoOtherAwaits() {
+    const awaited = await awaitedIn(this.list).catch((failure) => this.#failInDoubt(failure));
+    const other = awaited.find((each) => this.#numberOf(each) === this.#number && each.key !== session.key);
+    if (other && !(await this.isSaved())) {
+      throw new Error(
+        `this ${this.noun} isn't made so far, and one of the key ${other.key} now awaits approval under its id; have that decided, and then send this again`,
+      );
+    }
+  }
+
+  /** @type {(failure: unknown) => never} */
+  #failInDoubt(failure) {
+    throw new Error(
+      `${failure instanceof Error ? failure.message : failure}. This ${this.noun} may have gone through; sending it again is safe, at any node`,
+    );
+  }
+
+  /** This browser's, whose numbers other keys' approvals keep, so that the next try gets another. @type {(awaited: {id: string, key: string}[]) => T[]} */
+  #overtakenBy(awaited) {
+    /** @type {T[]} */
+    const sent = unsettledIn(this.list);
+    return sent
+      .filter(({ id }) => awaited.some((each) => each.id === id && each.key !== session.key))
+      .map((each) => ({ ...each, status: "unanswered" }));
+  }
+
   /** The newest first, and one more that may have paid than can be shown. @param {number} last */
   async #unansweredUpTo(last) {
     /** @type {T[]} */
@@ -208,7 +233,7 @@ export class Once {
       this.#follow();
     }
     // One that is approved between these two reads is found by both.
-    const open = /** @type {T[]} */ (await awaitedIn(this.list));
+    const open = /** @type {(T & {key: string})[]} */ (await awaitedIn(this.list));
     const last = await this.#lastUsed();
     const awaited = open.filter(({ id }) => NUMBERED.test(id));
     const inDoubt = await this.#leftInDoubtByRelease03();
@@ -216,6 +241,7 @@ export class Once {
     this.#lost = await this.#lostInRestore();
     const earlier = [
       ...awaited,
+      ...this.#overtakenBy(awaited),
       ...this.#lost,
       ...inDoubt,
       ...(await this.#unansweredUpTo(last)),
@@ -251,6 +277,7 @@ export class Once {
   #noticeOf(saved) {
     const unmade = {
       awaiting_approval: "awaits approval",
+      unanswered: "got no answer, and may still arrive",
       lost: "isn't in the restored books, but the gateway may still pay it; look there first",
     }[saved.status];
     const usual = { failed: "failed", pending: "is saved, and waits for the gateway" }[saved.status] ?? "was made";
@@ -273,6 +300,8 @@ export class Once {
       await this.#catchUp();
     } else if (!this.#wasSent && (await this.#isTaken())) {
       return this.#refuseAfterOther();
+    } else if (this.#wasSent) {
+      await this.#requireNoOtherAwaits();
     }
     if (!this.#history) {
       throw new Error(`a ${this.noun} could be made twice from here until every node runs 0.4; use the command tpay`);
@@ -312,9 +341,7 @@ export class Once {
         this.#wasSent = false;
         throw failure;
       }
-      throw new Error(
-        `${failure instanceof Error ? failure.message : failure}. This ${this.noun} may have gone through; sending it again is safe, at any node`,
-      );
+      return this.#failInDoubt(failure);
     }
     if (!["pending", "running"].includes(saved.status)) {
       forget(path);

@@ -38,13 +38,13 @@ export function subjectOf({ request: { path: target, body = {} }, amount, curren
   };
 }
 
-/** Those for an id of this list, each as its body with that id. @type {(list: string) => Promise<{id: string, status: string, created_at: string}[]>} */
+/** Those for an id of this list, each as its body with that id. @type {(list: string) => Promise<{id: string, status: string, key: string, created_at: string}[]>} */
 export async function awaitedIn(list) {
   /** @type {{approvals: Approval[]} | undefined} */
   const open = await getIfUpgraded("/v1/approvals");
-  return (open?.approvals ?? []).flatMap(({ request: { path, body }, created_at }) =>
+  return (open?.approvals ?? []).flatMap(({ request: { path, body }, key, created_at }) =>
     path.startsWith(`${list}/`)
-      ? [{ ...body, id: path.slice(list.length + 1), status: "awaiting_approval", created_at }]
+      ? [{ ...body, id: path.slice(list.length + 1), status: "awaiting_approval", key, created_at }]
       : [],
   );
 }

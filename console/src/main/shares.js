@@ -68,15 +68,22 @@ const SHARES = [
 
 export const shareFields = () => SHARES.map(({ field, label }) => input(`${label} (optional)`, field, "", false));
 
+/** A sentence for each that a request states. @type {(request: Record<string, number>, currency: string) => string} */
+export const sharesText = (request, currency) =>
+  SHARES.map(({ field, words }) =>
+    request[field] === undefined ? "" : ` ${money(request[field], currency)} ${words}.`,
+  ).join("");
+
 /** Those that are filled in, for a request and in words. @type {(typed: Field, currency: string) => {amounts: Record<string, number>, total: number, text: string}} */
 export function sharesIn(typed, currency) {
   const given = SHARES.filter(({ field }) => typed(field).trim()).map((share) => ({
     ...share,
     amount: minorUnits(typed(share.field), currency, 0),
   }));
+  const amounts = Object.fromEntries(given.map(({ field, amount }) => [field, amount]));
   return {
-    amounts: Object.fromEntries(given.map(({ field, amount }) => [field, amount])),
+    amounts,
     total: given.reduce((all, { amount }) => all + amount, 0),
-    text: given.map(({ amount, words }) => ` ${money(amount, currency)} ${words}.`).join(""),
+    text: sharesText(amounts, currency),
   };
 }

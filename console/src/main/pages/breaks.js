@@ -48,6 +48,10 @@ function surplusOf({ surplus, gateway }, direction) {
   return sign && gateway ? [{ currency: gateway.currency, amount: sign * Math.abs(Number(gateway.amount)) }] : surplus;
 }
 
+/** @type {(open: Break, direction: string, resolution: string) => string} */
+export const resolutionText = (open, direction, resolution) =>
+  effect(surplusOf(open, direction), resolution, open.seller);
+
 /** @param {Break} open */
 function resolve(open) {
   const { id, seller, cause } = open;
@@ -70,11 +74,8 @@ function resolve(open) {
         input("Reason", "note"),
       ],
       effect: (field) => {
-        const surplus = surplusOf(
-          { ...open, gateway: lacksMoney ? moneyTyped(field) : open.gateway },
-          field("direction"),
-        );
-        return { text: effect(surplus, field("resolution"), seller), verb: "Resolve" };
+        const gateway = lacksMoney ? moneyTyped(field) : open.gateway;
+        return { text: resolutionText({ ...open, gateway }, field("direction"), field("resolution")), verb: "Resolve" };
       },
     },
     async (field) => {

@@ -58,10 +58,8 @@ async function byLeg(fact) {
 const allocationOf = (chargeback) =>
   url`/v1/late-facts/${chargeback.id}/allocation` + (chargeback.legs ? search({ seller: nameOf(chargeback) }) : "");
 
-/** The facts about its capture from itself on, oldest first, or none if it is too far back. @param {LateFact} chargeback */
-async function factsSince(chargeback) {
-  const { id, checkout, parent } = chargeback;
-  const seller = chargeback.legs ? undefined : chargeback.seller;
+/** The facts from this one on, oldest first, or none if it is too far back. @type {(id: string, seller?: string) => Promise<LateFact[]>} */
+async function readSince(id, seller) {
   /** @type {LateFact[]} */
   const newer = [];
   /** @type {string | undefined} */
@@ -70,10 +68,20 @@ async function factsSince(chargeback) {
   do {
     /** @type {Paged & {late_facts: LateFact[]}} */
     const page = await get(`/v1/late-facts${search({ order: "newest", seller, after, limit: "100" })}`);
-    newer.push(...page.late_facts.filter((fact) => fact.checkout === checkout && fact.parent === parent));
+    newer.push(...page.late_facts);
     after = page.next;
   } while (after && --pagesLeft > 0 && !newer.some((fact) => fact.id === id));
-  const since = newer.slice(0, newer.findIndex((fact) => fact.id === id) + 1).reverse();
+  return newer.slice(0, newer.findIndex((fact) => fact.id === id) + 1).reverse();
+}
+
+/** Undefined if it is too far back. @param {string} id */
+export const findLateFact = async (id) => (await readSince(id))[0];
+
+/** The facts about its capture from itself on. @param {LateFact} chargeback */
+async function factsSince(chargeback) {
+  const { id, checkout, parent, legs, seller } = chargeback;
+  const all = await readSince(id, legs ? undefined : seller);
+  const since = all.filter((fact) => fact.checkout === checkout && fact.parent === parent);
   return (await Promise.all(since.map(byLeg))).flat().filter((fact) => nameOf(fact) === nameOf(chargeback));
 }
 

@@ -14,7 +14,7 @@ import { CAUSES } from "./checkouts.js";
 import { pendingOfCheckout } from "./pending.js";
 import { labels, readRefunds, refundsSection } from "./refunds.js";
 import { searchPage } from "./search.js";
-import { isAbandoned, timeline } from "./timeline.js";
+import { timeline } from "./timeline.js";
 
 /** The page mustn't wait for the ledger: a silent one may be why the checkout is stuck. */
 const ENTRIES_WAIT_MS = 1500;
@@ -104,11 +104,7 @@ const attempts = (checkout) =>
     null,
     table(checkout.attempts, [
       ["Attempt", ({ number }) => String(number)],
-      [
-        "Status",
-        ({ number, status }) =>
-          badge(isAbandoned(checkout) && number === checkout.attempts?.length ? "abandoned" : status),
-      ],
+      ["Status", ({ status }) => badge(status)],
       ["Payment method", ({ payment_method }) => payment_method && code(payment_method)],
       ["Gateway", ({ gateway }) => name(gateway)],
       ["Decline code", ({ decline_code }) => decline_code && code(decline_code), "wide"],

@@ -110,14 +110,9 @@ async function waitingPage(query) {
   /** @type {Paged & {checkouts: Checkout[]}} */
   const list = await get(`/v1/waiting-checkouts${search({ limit: "100", after: query.get("after") })}`);
   return [
-    heading("Checkouts", "Those that wait for a shopper's 3-D Secure, or to be captured."),
+    heading("Checkouts", "Those that wait for a shopper's 3-D Secure or another card, or to be captured."),
     tabs("Waiting", TABS),
-    (list.more || query.has("after")) &&
-      notice(
-        "warn",
-        "This is a part of the list",
-        "A checkout moves when it changes or the gateway is asked about it, so the pages together may miss some.",
-      ),
+    (list.more || query.has("after")) && notice("warn", "This is a part of the list", "The other pages have the rest."),
     table(
       list.checkouts,
       [

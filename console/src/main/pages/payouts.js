@@ -1,5 +1,6 @@
 /** @import { Paged, Place, Run, Schedule } from "../types.js" */
-import { may, startRun } from "../actions.js";
+import { may } from "../actions.js";
+import { startRun } from "../runs.js";
 import { get, search, url } from "../api.js";
 import { h } from "../dom.js";
 import { count, duration, time } from "../format.js";

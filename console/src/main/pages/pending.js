@@ -5,8 +5,7 @@
 import { may } from "../actions.js";
 import { spelledOut } from "../amounts.js";
 import { call, get, search, url } from "../api.js";
-import { ask } from "../dialog.js";
-import { h } from "../dom.js";
+import { ask, askOnceRead } from "../dialog.js";
 import { money, time } from "../format.js";
 import { badge, button, checkoutLink, empty, pager, quiet, section, sellerLink, sum, table } from "../parts.js";
 
@@ -30,30 +29,28 @@ function whereTo({ seller, amount, currency, to_reserve }) {
 }
 
 /** @param {Funds} funds */
-function release(funds) {
-  const { checkout, seller, amount, currency } = funds;
+function releaseEffect(funds) {
+  const { seller, amount, currency } = funds;
+  return {
+    title: `Release ${money(amount, currency)} to ${seller}`,
+    sum: spelledOut(amount, currency),
+    text: `leaves the pending funds of ${seller}. ${whereTo(funds)}`,
+    verb: `Release ${money(amount, currency)}`,
+  };
+}
+
+/** @param {Funds} funds */
+function release({ checkout, seller }) {
   const leg = url`/v1/checkouts/${checkout}/legs/${seller}`;
-  const division = h("p", {}, whereTo(funds));
-  get(`${leg}/funds?preview=release`).then(
-    (now) => (division.textContent = whereTo(/** @type {Funds} */ (now))),
-    () => division.append(" That can't be read now."),
-  );
-  ask(
-    {
-      title: `Release ${money(amount, currency)} to ${seller}`,
-      lead: "A release can't be undone.",
-      fields: division,
-      effect: {
-        sum: spelledOut(amount, currency),
-        text: `leaves the pending funds of ${seller}.`,
-        verb: `Release ${money(amount, currency)}`,
-      },
-    },
-    async () => {
+  /** @type {() => Promise<Funds>} */
+  const read = () => get(`${leg}/funds?preview=release`);
+  const reread = () => read().then((now) => (now.status === "pending" ? releaseEffect(now) : undefined));
+  askOnceRead(`Release the funds of ${seller}`, read().then(releaseEffect), (effect) =>
+    ask({ title: effect.title, lead: "A release can't be undone.", effect: { ...effect, reread } }, async () => {
       /** @type {Funds} */
       const released = await call("POST", `${leg}/release`);
-      return `${money(released.amount, currency)} is released.${await heldOf(released).catch(() => "")}`;
-    },
+      return `${money(released.amount, released.currency)} is released.${await heldOf(released).catch(() => "")}`;
+    }),
   );
 }
 

@@ -78,15 +78,13 @@ function call(
       ),
       failed_late ? badge("failed_later") : status !== "succeeded" && badge(state, tone),
     ],
-    status === "abandoned" && "The order ended before the shopper had finished 3-D Secure.",
+    status === "abandoned" &&
+      `The order ended before ${gateway_operation ? "the shopper had finished 3-D Secure" : "the gateway had made it"}.`,
     progress && doing(progress),
     attempt > 1 && `Try ${attempt}. The ${attempt === 2 ? "earlier one" : "earlier ones"} moved no money.`,
     gateway_operation ? code(gateway_operation) : ["Reference ", code(reference)],
   );
 }
-
-/** @param {Timeline} checkout */
-export const isAbandoned = ({ operations }) => operations.some(({ status }) => status === "abandoned");
 
 /** @type {(checkout: Timeline, entries: Entry[]) => Element} */
 export function timeline(checkout, entries) {

@@ -32,7 +32,7 @@ final class Assets {
             index.html icon.svg shell.css parts.css pages.css
             main.js types.js sign-in.js api.js dom.js format.js icons.js parts.js chart.js dialog.js pulse.js actions.js
             once.js refunded.js legs.js download.js holds.js amounts.js toasts.js shares.js unsettled.js
-            preview.js cancels.js risk.js requests.js approve.js
+            preview.js cancels.js risk.js requests.js approve.js approval-effect.js runs.js
             pages/overview.js pages/checkouts.js pages/checkout.js pages/timeline.js pages/sellers.js pages/payouts.js
             pages/ledger.js pages/reconciliation.js pages/cluster.js pages/sandbox.js pages/pending.js
             pages/summary.js pages/approvals.js pages/audit.js pages/gateways.js
