@@ -3,7 +3,6 @@ package pay.tessaly.backoffice.events;
 import static java.util.Objects.requireNonNull;
 
 import java.util.LongSummaryStatistics;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.IntSupplier;
@@ -30,9 +29,6 @@ final class DeliveryWindow {
 
     /** Between first tries beside those that hang, and between retries whose status may yet be about the event. */
     private static final long GAP_MS = 100;
-
-    /** A full window that gets no answer for this long may hang. Only their timeouts would say so otherwise. */
-    private static final long STALLED_MS = 1000;
 
     /** A 504 that takes this long is a proxy's word that it has stopped waiting, and counts as no answer. */
     private static final long LEAST_PROXY_TIMEOUT_MS = 1000;
@@ -62,7 +58,6 @@ final class DeliveryWindow {
 
     private long sent;
     private long lastSentMs;
-    private long lastLeftMs = Long.MIN_VALUE;
     private long newestAnswered;
     private int failuresInARow;
     private boolean lastHung;
@@ -83,7 +78,7 @@ final class DeliveryWindow {
         return hasRoom(false) || hasRoom(true);
     }
 
-    /** While the receiver seems down, it gets one retry at a time, and one first try if it seems swamped. After a timeout or a stall, first tries go on slowly beside requests that hang. */
+    /** While the receiver seems down, it gets one retry at a time, and one first try if it seems swamped. After a timeout, first tries go on slowly beside requests that hang. */
     boolean hasRoom(boolean isRetry) {
         NavigableMap<Long, Long> inFlight = inFlight(isRetry);
         int ahead = Math.clamp(Math.ceilDiv(AHEAD_IN_CLUSTER, shards.getAsInt()), MIN_AHEAD, MAX_AHEAD);
@@ -105,12 +100,7 @@ final class DeliveryWindow {
             keepsUp = retriesOut + firstTries.size() < ahead
                     || firstTries.tailMap(newestAnswered).size() < ahead / 2;
         }
-        return keepsUp || (!isRetry && (lastHung || isStalled()) && loop.nowMs() >= lastSentMs + GAP_MS);
-    }
-
-    private boolean isStalled() {
-        Map.Entry<Long, Long> oldest = firstTries.higherEntry(newestAnswered);
-        return oldest != null && loop.nowMs() - Math.max(oldest.getValue(), lastLeftMs) >= STALLED_MS;
+        return keepsUp || (!isRetry && lastHung && loop.nowMs() >= lastSentMs + GAP_MS);
     }
 
     private boolean takesRetries() {
@@ -130,7 +120,6 @@ final class DeliveryWindow {
 
     void leave(long number, Response response, boolean wasRetry) {
         long tookMs = loop.nowMs() - requireNonNull(inFlight(wasRetry).remove(number));
-        lastLeftMs = loop.nowMs();
         boolean proxyGaveUp = response.status() == 504 && tookMs >= LEAST_PROXY_TIMEOUT_MS;
         int status = proxyGaveUp ? 0 : response.status();
         boolean overtaken = status == 0 && newestAnswered > number;

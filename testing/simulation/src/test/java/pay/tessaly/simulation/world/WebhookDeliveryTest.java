@@ -185,20 +185,6 @@ class WebhookDeliveryTest {
     }
 
     @Test
-    void aNewEventWaitsForNoTimeoutBehindAWindowOfThoseThatHang() {
-        refusal = HANG;
-        time.passMs(LEADERS_SETTLE_MS);
-        for (int sale = 0; sale < 40; sale++) {
-            refused.add("bad" + sale);
-            world.client().insist("PUT", "/v1/checkouts/bad" + sale, ORDER, _ -> {});
-        }
-        time.passMs(2000);
-        sell("good");
-        time.passMs(3000);
-        assertThat(taken).hasSize(1);
-    }
-
-    @Test
     @ExpectedToFail(value = "hanging-events-hold-up-the-rest", withExceptions = AssertionError.class)
     void moreEventsThatHangThanThereAreConnectionsHoldUpNoNewOne() {
         refusal = HANG;
