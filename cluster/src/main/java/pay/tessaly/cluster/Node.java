@@ -48,6 +48,7 @@ import pay.tessaly.cluster.replica.ForcedStart;
 import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.cluster.replica.LineageCheck;
 import pay.tessaly.cluster.replica.Replicas;
+import pay.tessaly.cluster.replica.Rivalry;
 import pay.tessaly.cluster.replica.Rollbacks;
 import pay.tessaly.cluster.replica.WarmUp;
 import pay.tessaly.cluster.route.Inbox;
@@ -178,6 +179,7 @@ public final class Node {
                 lineage,
                 membership.folders(),
                 new Rollbacks(view.health(), lastTime.read().orElse(0), DirectoryCommand.Configure::new),
+                new Rivalry(self.name(), system.nowMs(), DirectoryCommand.Revise::new),
                 archiver);
         reactors.forEach(reactor -> replicas.add(new Replicas(reactor, shared)));
     }

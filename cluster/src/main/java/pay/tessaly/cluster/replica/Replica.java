@@ -49,7 +49,6 @@ final class Replica {
     private final Disposal disposal;
     private final CopyBackoff backoff;
     private final Heir heir;
-    private final Rivalry rivalry;
     private final Evictor evictor;
     private final Refill refill;
     private final Agreement agreement;
@@ -85,7 +84,6 @@ final class Replica {
         backoff = new CopyBackoff(reactor, id);
         evictor = new Evictor(reactor, id, store, shared.storage().budget());
         agreement = new Agreement(reactor, shared, id, store, onCorrupt);
-        rivalry = new Rivalry(reactor, shared.node(), id);
         nextImportMs = reactor.loop().nowMs();
         nextScrubMs = nextImportMs;
         heir = new Heir(reactor, store, this::onLastHostAnswered);
@@ -207,7 +205,7 @@ final class Replica {
 
     void tick() {
         if (voter != null && voter.hasLostClaim()) {
-            rivalry.onClaimLost();
+            shared.rivalry().onClaimLost(reactor, id, !shared.isListedElsewhere(reactor));
             voter.retire();
             voter = null;
         }

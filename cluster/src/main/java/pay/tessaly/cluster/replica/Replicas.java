@@ -51,6 +51,7 @@ public final class Replicas {
             LineageCheck lineage,
             OldFolder folder,
             Rollbacks rollbacks,
+            Rivalry rivalry,
             Archiver archiver) {
         boolean isListedElsewhere(Reactor reactor) {
             Member listed = requireNonNull(reactor.view().settings().newest()).member(node);

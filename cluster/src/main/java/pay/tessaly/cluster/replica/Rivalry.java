@@ -1,49 +1,79 @@
 package pay.tessaly.cluster.replica;
 
+import java.util.HashMap;
+import java.util.Map;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import pay.tessaly.base.Encodable;
 import pay.tessaly.cluster.host.Dismissal;
 import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
 
 /**
- * Ends a contest for a replica id. A replica that loses its {@link Claim} starts again, since the winner may be a dead run whose message
- * was slow. But two live processes behind one address, which the directory can't tell apart, would then take turns for ever. The
- * older is the first to lose often enough, and stops.
+ * Ends a contest for a node's name. A replica that loses its {@link Claim} starts again, since the winner may be a dead run whose message
+ * was slow. But two live processes behind one address would then take turns for ever, in another order on each shard.
  *
- * <p>The node's first shard decides. Each shard's contest has its own order of turns, so if all had one limit, each process could
- * reach it on another shard, and both would stop. The other shards' higher limit ends a contest that the first has no part in.
+ * <p>So one of the cluster's settings says which process keeps the name. Each may replace only the value that it saw when it began to
+ * lose, and stops only for a later value that is the other's. For both to stop, each one's change would have to come before the other's.
+ *
+ * <p>One node has one of these, and any reactor may call it.
  */
-final class Rivalry {
+public final class Rivalry {
+    /** Asks the directory for this value, if the settings that begin with the name are still as read. */
+    public interface Revision {
+        Encodable of(long id, String name, Map<String, String> read, Map<String, String> changes);
+    }
+
     private static final Logger LOG = LoggerFactory.getLogger(Rivalry.class);
-    private static final int MAX_LOSSES_OF_FIRST_SHARD = 3;
-    private static final int MAX_LOSSES_OF_OTHERS = 6;
+
+    /** A dead run's late claims don't explain so many on one shard. */
+    private static final int LOSSES_TO_A_LIVE_RIVAL = 3;
+
     private static final long FORGOTTEN_MS = 60_000;
 
-    private final Reactor reactor;
-    private final String node;
-    private final int shard;
-    private int losses;
-    private long lostMs;
+    /** A process waits for as long as it had run, up to this. So the newer asks first, and the address most likely leads to that one. */
+    private static final long MAX_WAIT_MS = 10_000;
 
-    Rivalry(Reactor reactor, String node, int shard) {
-        this.reactor = reactor;
+    private final String node;
+    private final String setting;
+    private final Revision revision;
+    private final long startedMs;
+    private final Map<Integer, Integer> losses = new HashMap<>();
+    private Map<String, String> before = Map.of();
+    private Map<String, String> own = Map.of();
+    private long lostMs;
+    private long askMs;
+
+    public Rivalry(String node, long nowMs, Revision revision) {
         this.node = node;
-        this.shard = shard;
+        this.revision = revision;
+        setting = "name-keeper/" + node + '/';
+        startedMs = nowMs;
     }
 
-    void onClaimLost() {
+    /** @param isListed false at another address than the directory lists. Such a process is the one that the directory turns away */
+    synchronized void onClaimLost(Reactor reactor, int shard, boolean isListed) {
         long nowMs = reactor.loop().nowMs();
-        losses = nowMs - lostMs > FORGOTTEN_MS ? 1 : losses + 1;
+        Map<String, String> keeper = reactor.view().newest().settingsUnder(setting);
+        if (losses.isEmpty() || nowMs - lostMs > FORGOTTEN_MS) {
+            losses.clear();
+            before = keeper;
+            own = Map.of(setting, Long.toHexString(reactor.loop().random().nextLong()));
+            askMs = nowMs + Math.min(nowMs - startedMs, MAX_WAIT_MS);
+        }
         lostMs = nowMs;
-        if (losses >= (isFirstShard() ? MAX_LOSSES_OF_FIRST_SHARD : MAX_LOSSES_OF_OTHERS)) {
-            throw Dismissal.ofNamesake(node);
+        boolean isRivalAlive = losses.merge(shard, 1, Integer::sum) >= LOSSES_TO_A_LIVE_RIVAL;
+        if (!keeper.equals(before)) {
+            if (!keeper.equals(own) && isRivalAlive) {
+                throw Dismissal.ofNamesake(node);
+            }
+        } else if (isListed && nowMs >= askMs) {
+            reactor.router()
+                    .write(
+                            Shard.DIRECTORY_ID,
+                            revision.of(reactor.loop().random().nextLong(), setting, before, own),
+                            _ -> {});
         }
         LOG.warn("another process named {} has claimed this replica of shard {}, so it starts again", node, shard);
-    }
-
-    private boolean isFirstShard() {
-        return reactor.view().placement().workingShards().stream()
-                .noneMatch(other -> other.id() < shard && other.replicaIdOf(node) != Shard.NO_REPLICA_ID);
     }
 }
