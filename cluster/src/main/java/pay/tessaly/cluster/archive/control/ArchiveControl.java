@@ -284,7 +284,7 @@ public final class ArchiveControl {
                     uplink.setting().value(),
                     uplink.complaint(nowMs),
                     Math.max(uplink.lagMs(nowMs), cutAgeMs(nowMs).orElse(0)),
-                    uplink.progress());
+                    archiver.progress(uplink));
             return List.of(then -> then.accept(NodeReports.of(report)));
         }
     }

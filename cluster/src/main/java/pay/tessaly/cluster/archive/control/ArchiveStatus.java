@@ -1,6 +1,5 @@
 package pay.tessaly.cluster.archive.control;
 
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -8,7 +7,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.archive.upload.Uplink;
 import pay.tessaly.cluster.placement.ArchiveMove;
 import pay.tessaly.cluster.placement.ArchiveSetting;
@@ -54,7 +52,7 @@ public record ArchiveStatus(
                 .forEach(report -> problems.put(report.node(), report.problem()));
         return new ArchiveStatus(
                 setting,
-                isStillOpening(placement, setting, reports)
+                isStillOpening(setting, reports)
                         ? ArchiveSetting.Stage.OPENING
                         : Objects.requireNonNullElse(ArchiveMove.upcoming(placement), setting)
                                 .stage(),
@@ -77,24 +75,14 @@ public record ArchiveStatus(
 
     /**
      * A sale that reaches a gate before it opens proves nothing to a store that is down, and gets no answer until another sale does.
-     * So the operator hears of the switch only once every leader has made it. Nodes of 0.6 don't report that.
+     * So the operator hears of the switch only once every gate has opened. Each node lists all of its own. A shard with no leader has
+     * none, and its next leader starts open.
      */
-    private static boolean isStillOpening(Placement placement, ArchiveSetting setting, NodeReports reports) {
-        if (setting.stage() != ArchiveSetting.Stage.OPEN
-                || !placement.featureLevel().atLeast(FeatureLevel.V0_7)) {
-            return false;
-        }
-        Map<Integer, Boolean> isOpen = new HashMap<>();
-        reports.all()
-                .forEach(report -> report.shards()
-                        .forEach(shard -> isOpen.merge(
-                                shard.shard(),
-                                shard.isSettled() && report.setting().equals(setting.value()),
-                                Boolean::logicalOr)));
-        // A gate first reports at its tick. A shard whose leader has died isn't waited for, since its next leader
-        // starts open.
-        boolean isAnyNodeSilent = reports.all().size() < placement.members().size();
-        return placement.workingShards().stream().anyMatch(shard -> !isOpen.getOrDefault(shard.id(), isAnyNodeSilent));
+    private static boolean isStillOpening(ArchiveSetting setting, NodeReports reports) {
+        return setting.stage() == ArchiveSetting.Stage.OPEN
+                && !reports.all().stream()
+                        .allMatch(report -> report.setting().equals(setting.value())
+                                && report.shards().stream().allMatch(Uplink.Progress::isSettled));
     }
 
     /** Whether the next stage may start. The gates shut only on a store that payments could wait for. */

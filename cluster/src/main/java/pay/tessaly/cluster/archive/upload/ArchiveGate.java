@@ -84,6 +84,7 @@ public final class ArchiveGate implements Gate {
         this.guard = guard;
         loop = reactor.loop();
         applied = store.log().applied().index();
+        archiver.gates.add(shard);
         tick();
     }
 
@@ -345,6 +346,7 @@ public final class ArchiveGate implements Gate {
 
     public void end() {
         ended = true;
+        archiver.gates.remove(shard);
         if (uplink != null) {
             uplink.progress.remove(shard);
         }

@@ -1,5 +1,8 @@
 package pay.tessaly.cluster.archive.upload;
 
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Host;
 import pay.tessaly.cluster.host.Loop;
@@ -15,6 +18,9 @@ public final class Archiver {
     private final Host host;
     private final Reactor first;
     private volatile Known known = new Known(null, null);
+
+    /** The shards that have a gate on this node. */
+    final Set<Integer> gates = ConcurrentHashMap.newKeySet();
 
     private Runnable onSwitchSeen = () -> {};
 
@@ -36,6 +42,16 @@ public final class Archiver {
     public @Nullable Uplink uplink(Loop caller) {
         Known last = known;
         return !first.view().hasPlacement() || last.placement == first.view().newest() ? last.uplink : follow(caller);
+    }
+
+    /** A gate reports at its own tick. While the operator waits for all to open, one that has yet to report counts as unsettled. */
+    public List<Uplink.Progress> progress(Uplink uplink) {
+        if (uplink.setting().stage() != ArchiveSetting.Stage.OPEN) {
+            return uplink.progress();
+        }
+        return gates.stream()
+                .map(shard -> uplink.progress.getOrDefault(shard, new Uplink.Progress(shard, false, false, 0, 0, 0)))
+                .toList();
     }
 
     /** Whether current settings show a split's child that has had no work, and so has nothing in the archive. */
