@@ -17,7 +17,7 @@ far, so the mask costs them nothing.
 | Exempt only a text that is one whole UUID | Shops add prefixes, and put ids into notes and URLs |
 | Exempt NanoIDs and KSUIDs too | `visa-4242424242424242` is a well-formed NanoID. A random one needs 14 digits in a row, which happens less than once in 10^10, and then a card's word or place as well |
 
-**Cost.** A card that is joined to `cc`, and that makes a run of exactly 16 or 24 characters, now passes for an id.
+**Cost.** A card that is joined to `cc`, and that makes a run of exactly 16 or 24 characters, now passes for an id, [except in a reason or a note](card-in-the-form-of-an-id-is-stored.md).
 
 A billion random UUIDs, a billion ULIDs and a billion ObjectIds then passed, with none refused.
 

@@ -21,6 +21,9 @@ public record CardCheck(Exchange exchange) {
     /** For what people type, such as a reason. */
     public void note(String field, String text) {
         check(field, text, BareNumbers.values());
+        if (exchange.placement().featureLevel().atLeast(FeatureLevel.V0_8) && CardNumbers.occursAsShortId(text)) {
+            throw refusal(field);
+        }
     }
 
     /** For a value whose field says what it is, such as a parcel's number. */

@@ -82,6 +82,14 @@ final class CardNumbers {
                 || Arrays.stream(bare).anyMatch(each -> each.occurIn(text));
     }
 
+    /**
+     * For what people type. With {@code cc} before it, or its expiry after it, a card can have the very form of a short id. Programs
+     * make so many of those that elsewhere the id must pass.
+     */
+    static boolean occursAsShortId(String written) {
+        return mayOccurIn(written) && search(StandardIds.maskLong(plain(written)), false);
+    }
+
     /** Only where a token belongs, since barcodes have 13 digits too. */
     static boolean isShortVisa(String token) {
         return token.length() == 13 && token.matches("4[0-9]{12}") && passesLuhn(token);

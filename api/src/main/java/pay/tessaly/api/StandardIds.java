@@ -12,8 +12,11 @@ final class StandardIds {
 
     private static final String UUID_FORM = "xxxxxxxx-xxxx-xxxx-xxxx-xxxxxxxxxxxx";
 
-    /** An ObjectId, or a UUID without dashes, a trace id or a hash. */
-    private static final String HEXADECIMAL = "\\p{XDigit}{24}|\\p{XDigit}{32,}";
+    /** A UUID without dashes, a trace id or a hash. */
+    private static final String LONG_HEXADECIMAL = "\\p{XDigit}{32,}";
+
+    /** Or an ObjectId. */
+    private static final String HEXADECIMAL = "\\p{XDigit}{24}|" + LONG_HEXADECIMAL;
 
     /** A span's id, or any other of 64 bits. With no letter it has a card's own form, and a caret follows one on a magnetic stripe. */
     private static final String SHORT_HEXADECIMAL = "(?![0-9]{16})\\p{XDigit}{16}(?!\\^)";
@@ -23,6 +26,9 @@ final class StandardIds {
 
     private static final Pattern ANY = Pattern.compile(
             "%s|(?<!\\p{Alnum})(?:%s|%s|%s)(?!\\p{Alnum})".formatted(UUID, HEXADECIMAL, SHORT_HEXADECIMAL, ULID));
+
+    private static final Pattern LONG =
+            Pattern.compile("%s|(?<!\\p{Alnum})%s(?!\\p{Alnum})".formatted(UUID, LONG_HEXADECIMAL));
 
     private StandardIds() {}
 
@@ -41,5 +47,10 @@ final class StandardIds {
     /** The text with a plain word in place of each such id. */
     static String mask(String text) {
         return ANY.matcher(text).replaceAll("id");
+    }
+
+    /** The same for only those that are longer than a card with all its details. */
+    static String maskLong(String text) {
+        return LONG.matcher(text).replaceAll("id");
     }
 }
