@@ -1,6 +1,6 @@
 # slow-feed-holds-all-payouts-after-restart
 
-**Found by** a model's review of changed tests. The fix of [all-old-disks-deny-sales](all-old-disks-deny-sales.md) caused it. **Fixed** for checkouts. Payouts wait by design.
+**Found by** a model's review of changed tests. The fix of [all-old-disks-deny-sales](all-old-disks-deny-sales.md) caused it. **Fixed** for checkouts. It is **open** for refunds, payouts and balances, and has no fix without a synchronous archive.
 
 **How it showed.** Most nodes restart while one gateway's feed can't be read. All requests then got 503, those for other gateways too. An answer that takes over 30 s counts as none.
 
@@ -17,9 +17,10 @@ The 503 names the gateway, and the check `comparison` makes `cluster status` exi
 | Also considered | Why not |
 | --- | --- |
 | Serve the refunds of those checkouts | They draw on a seller's balance, which the unread feed may show to be paid out |
+| Serve them if each folder's seal shows that it is no file copy | A snapshot keeps its seal. Today the feed stops it from paying twice, and then nothing would |
 | Send an order that lists both gateways to the one that answers | If its first attempt was captured at the other in lost writes, its shopper pays twice |
 
 **Cost.** If the unread feed later proves a rollback, the sales that were taken meanwhile are only in the old folders. A hold whose cancel was lost reads as authorized until then, as it does when no feed has a trace of the loss.
 
 **Tests.** The suite `dead-gateway` plays both histories, and finds the planted bugs `order-beside-unread-feed` and `checkout-of-unread-feed`.
-`DividedRunTest.theRestWaitsAfterARestartWhileAnotherGatewayIsSlow` and `forThatOneMayHavePaidItInWritesThatWereLost` are the two histories of a payout.
+`DividedRunTest.theRestWaitsAfterARestartWhileAnotherGatewayIsSlow` and `forThatOneMayHavePaidItInWritesThatWereLost` are the two histories of a payout, and `theRestGoesOnAfterARestartThoughAnotherGatewayIsSlow` is expected to fail.

@@ -9,6 +9,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Response;
 import pay.tessaly.simulation.world.Machine;
@@ -104,12 +105,24 @@ class DividedRunTest {
     }
 
     @Test
-    void theRestWaitsAfterARestartWhileAnotherGatewayIsSlow() {
+    @ExpectedToFail(value = "slow-feed-holds-all-payouts-after-restart", withExceptions = AssertionError.class)
+    void theRestGoesOnAfterARestartThoughAnotherGatewayIsSlow() {
+        restartWhilePayoutsArePaused();
+
+        assertThat(shop.payoutsAt(2)).containsExactly(1000L);
+    }
+
+    private void restartWhilePayoutsArePaused() {
         shop.call("POST", "/v1/intake/payouts/pause", "");
         letTheBankPay();
         shop.restartAll();
         shop.call("POST", "/v1/intake/payouts/resume", "");
         shop.time.passMs(5000);
+    }
+
+    @Test
+    void theRestWaitsAfterARestartWhileAnotherGatewayIsSlow() {
+        restartWhilePayoutsArePaused();
         assertThat(shop.payoutsAt(2)).isEmpty();
 
         shop.gateway(1).setWeather(Weather.INSTANT);
