@@ -41,4 +41,4 @@ The first version believed the clocks whenever it heard no `Date`. It passed in 
 The first guess, that the one request had been lost, was wrong: that test's adapter sends no `Date` at all. A limit of two weeks came next, so that a test cluster which was off for some days would need no operator.
 That left the same harm for smaller errors, so any start that is far from the last run now [waits for a witness](bugs/wrong-clocks-are-believed.md).
 
-**What is left.** Clocks that go wrong together with the gateway's are believed. Clocks that restart from the time of the last run, as on a machine with no clock battery, are believed until they step.
+**What is left.** Clocks that go wrong together with the gateway's are believed. Clocks that restart from the time of the last run, as on a machine with no clock battery, are [held against the gateway's](bugs/clocks-that-stood-still-are-believed.md) since 0.8.

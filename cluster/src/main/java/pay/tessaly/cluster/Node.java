@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -120,7 +121,8 @@ public final class Node {
         disk = host.disk();
         lastTime = new LastTime(host.disk(), host.workers().get());
         Loop system = host.loops().getFirst();
-        clock = new ClusterClock(system, view.health(), new TimeWitnesses(system, lastTime.read()));
+        clock = new ClusterClock(
+                system, view.health(), new TimeWitnesses(system, lastTime.read(), lastTime.readLeadMs()));
         Relay.Owner owner = new Relay.Owner(self.address(), this::mayTalkTo, this::receiveRelayed);
         for (Loop loop : host.loops().stream().map(clock::on).toList()) {
             int index = reactors.size();
@@ -197,7 +199,8 @@ public final class Node {
             archive.tick();
             warmUp.update(leadsPayments(), first.nowMs());
             if (clock.isConfirmed() && isFounded()) {
-                lastTime.saveIfDue(first.wallMs());
+                boolean savesLead = view.placement().featureLevel().atLeast(FeatureLevel.V0_8);
+                lastTime.saveIfDue(first.wallMs(), savesLead ? clock.servicesLeadMs() : OptionalLong.empty());
             }
         }));
     }

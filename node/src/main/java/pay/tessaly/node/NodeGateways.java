@@ -44,6 +44,7 @@ final class NodeGateways {
     private final Node node;
     private final NodeMeters meters;
     private final Executor feedSorter;
+    private final GatewayTime time;
     private final @Nullable GatewayWatch watch;
     private final Map<Integer, Gateways> byReactor = new ConcurrentHashMap<>();
     private final Map<Integer, List<Settlements>> feedsByReactor = new ConcurrentHashMap<>();
@@ -68,8 +69,13 @@ final class NodeGateways {
         String self = config.node().self().name();
         budgets = new Budgets(first.loop(), first.view(), node.scatterGather(), self, this::declaredAt);
         node.scatterGather().offer(budgets);
+        time = new GatewayTime(
+                first.loop(),
+                node.clock(),
+                links.forEach(first, place -> links.to(place, first)),
+                links.flags().key());
         watch = config.node().clusterSettings() instanceof GatewaySettings settings
-                ? new GatewayWatch(settings, first, self, links, () -> on(first), RecordedIdentity::compare)
+                ? new GatewayWatch(settings, first, self, links, () -> on(first), RecordedIdentity::compare, time)
                 : null;
         first.loop().execute(() -> ProfileInForce.share(first, self, flags.profile()));
     }
@@ -92,16 +98,10 @@ final class NodeGateways {
 
     /** Must come before the node's own start. */
     void start() {
-        Reactor first = node.reactors().getFirst();
         if (watch != null) {
             watch.start();
         }
-        new GatewayTime(
-                        first.loop(),
-                        node.clock(),
-                        links.forEach(first, place -> links.to(place, first)),
-                        links.flags().key())
-                .start();
+        time.start();
     }
 
     /** Null unless the node has a built-in connector. */

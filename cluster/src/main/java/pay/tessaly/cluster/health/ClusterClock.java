@@ -41,10 +41,14 @@ public final class ClusterClock {
     /** How long a node that starts long after its last run waits to hear the time from outside. */
     static final long WITNESS_WAIT_MS = 10_000;
 
+    /** The same after a stop that seems short. It delays every restart beside a silent gateway. */
+    static final long BRIEF_WITNESS_WAIT_MS = 2000;
+
     private static final Logger LOG = LoggerFactory.getLogger(ClusterClock.class);
     private static final String UNWITNESSED = """
-            nothing confirms the nodes' clocks: they are over five minutes from their last run, or there was none, or most nodes \
-            are silent. Payments wait until a gateway's Date agrees with them. If the clocks are right, run `tpay cluster confirm-time`""";
+            nothing confirms the nodes' clocks: they are over five minutes from their last run, or there was none, or they have \
+            fallen behind the gateway's since, or most nodes are silent. Payments wait until a gateway's Date agrees with \
+            them. If the clocks are right, run `tpay cluster confirm-time`""";
 
     private static final long NEVER = Long.MAX_VALUE;
 
@@ -158,6 +162,11 @@ public final class ClusterClock {
                 || (!isConfirmed() && (awaitsWitness || lacksWitness || witnesses.areAllMissing()));
     }
 
+    /** See {@link TimeWitnesses#leadMs}. */
+    public OptionalLong servicesLeadMs() {
+        return witnesses.leadMs(offsetMs);
+    }
+
     public long systemMs() {
         return system.wallMs();
     }
@@ -248,7 +257,8 @@ public final class ClusterClock {
 
     /** Every time that a starting node takes from clocks, and not from a running peer, passes the witnesses here. */
     private void startAt(long agreed, long waitedMs, LongConsumer take) {
-        if (waitedMs < WITNESS_WAIT_MS && witnesses.areAwaitedFor(agreed)) {
+        if ((waitedMs < WITNESS_WAIT_MS && witnesses.areAwaitedFor(agreed))
+                || (waitedMs < BRIEF_WITNESS_WAIT_MS && witnesses.mayShowLostTime())) {
             return;
         }
         if (witnesses.leaveOpen(agreed)) {

@@ -26,11 +26,21 @@ public final class TimeWitnesses {
     /** The time, if none had passed between the last run and this one. */
     private final OptionalLong lastRunOffsetMs;
 
+    private final OptionalLong lastRunsLeadMs;
+
     private OptionalLong serviceOffsetMs = OptionalLong.empty();
+
+    /** There may be several services, each with its own error. */
+    private OptionalLong greatestServiceOffsetMs = OptionalLong.empty();
+
     private volatile OptionalLong operatorOffsetMs = OptionalLong.empty();
 
-    /** @param lastRunMs the cluster's time when this node last ran */
-    public TimeWitnesses(Loop system, OptionalLong lastRunMs) {
+    /**
+     * @param lastRunMs the cluster's time when this node last ran
+     * @param lastRunsLeadMs its {@link #leadMs} then
+     */
+    public TimeWitnesses(Loop system, OptionalLong lastRunMs, OptionalLong lastRunsLeadMs) {
+        this.lastRunsLeadMs = lastRunsLeadMs;
         this.system = system;
         lastRunOffsetMs = lastRunMs.stream().map(ms -> ms - system.nowMs()).findAny();
     }
@@ -38,6 +48,35 @@ public final class TimeWitnesses {
     /** An outside service has just told its time. */
     public void hearService(long wallMs) {
         serviceOffsetMs = OptionalLong.of(wallMs - system.nowMs());
+    }
+
+    /** The same, in one of the answers that come from the node's start until its end. Only those keep the {@link #leadMs} current. */
+    public void followService(long wallMs) {
+        hearService(wallMs);
+        long offsetMs = serviceOffsetMs.getAsLong();
+        greatestServiceOffsetMs = OptionalLong.of(Math.max(offsetMs, greatestServiceOffsetMs.orElse(offsetMs)));
+    }
+
+    /** The most by which a service has been ahead of this time. Until one has answered, it is the last run's. */
+    OptionalLong leadMs(long offsetMs) {
+        return greatestServiceOffsetMs.isEmpty()
+                ? lastRunsLeadMs
+                : OptionalLong.of(Math.max(0, greatestServiceOffsetMs.getAsLong() - offsetMs));
+    }
+
+    /** Whether an answer of the service could yet show that the clocks {@link #stoodStill}. */
+    boolean mayShowLostTime() {
+        return serviceOffsetMs.isEmpty() && lastRunsLeadMs.isPresent();
+    }
+
+    /**
+     * A machine with no battery goes on from where its clock stopped, so a long stop passes for a short one. Only the service has then
+     * counted it. A service whose clock is merely wrong was as far ahead in the last run.
+     */
+    private boolean stoodStill(long offsetMs) {
+        return lastRunsLeadMs.isPresent()
+                && !isFarFromLastRun(offsetMs)
+                && serviceOffsetMs.orElse(offsetMs) - offsetMs > lastRunsLeadMs.getAsLong() + LARGE_STEP_MS;
     }
 
     /** On any thread of the node that was asked. Others might hear of it too late, so they follow this node's time instead. */
@@ -81,7 +120,9 @@ public final class TimeWitnesses {
         return !confirm(offsetMs)
                 && (lastRunOffsetMs.isEmpty()
                         ? serviceOffsetMs.stream().allMatch(service -> offsetMs - service > LARGE_STEP_MS)
-                        : isFarFromLastRun(offsetMs) && serviceOffsetMs.stream().allMatch(this::isBeforeLastRun));
+                        : stoodStill(offsetMs)
+                                || (isFarFromLastRun(offsetMs)
+                                        && serviceOffsetMs.stream().allMatch(this::isBeforeLastRun)));
     }
 
     /** Whether the service's time is as close to this one as two clocks that agree. */

@@ -16,6 +16,7 @@ public final class LastTime {
     private final Executor worker;
     private final AtomicBoolean isSaving = new AtomicBoolean();
     private long savedMs;
+    private OptionalLong savedLeadMs = OptionalLong.empty();
 
     public LastTime(Disk disk, Executor worker) {
         this.disk = disk;
@@ -28,11 +29,26 @@ public final class LastTime {
         return saved == null ? OptionalLong.empty() : OptionalLong.of(saved.number());
     }
 
-    public void saveIfDue(long wallMs) {
-        if (Math.abs(wallMs - savedMs) >= SAVE_EVERY_MS && isSaving.compareAndSet(false, true)) {
+    /** The most by which a gateway's clock was then ahead of the cluster's. It is empty if none had told its time. Since V0_8. */
+    public OptionalLong readLeadMs() {
+        Decoder saved = Format.LAST_TIME.read(disk, FILE);
+        if (saved != null) {
+            saved.number();
+        }
+        return saved == null || saved.remaining() == 0 ? OptionalLong.empty() : OptionalLong.of(saved.number());
+    }
+
+    /** @param leadMs see {@link #readLeadMs} */
+    public void saveIfDue(long wallMs, OptionalLong leadMs) {
+        boolean isLeadNew = leadMs.isPresent()
+                && (savedLeadMs.isEmpty() || leadMs.getAsLong() - savedLeadMs.getAsLong() >= SAVE_EVERY_MS);
+        if ((isLeadNew || Math.abs(wallMs - savedMs) >= SAVE_EVERY_MS) && isSaving.compareAndSet(false, true)) {
             savedMs = wallMs;
+            savedLeadMs = leadMs;
+            Encoder file = new Encoder().number(wallMs);
+            leadMs.ifPresent(file::number);
             worker.execute(() -> {
-                Format.LAST_TIME.write(disk, FILE, new Encoder().number(wallMs));
+                Format.LAST_TIME.write(disk, FILE, file);
                 isSaving.set(false);
             });
         }

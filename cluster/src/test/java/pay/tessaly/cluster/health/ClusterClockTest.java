@@ -24,7 +24,7 @@ class ClusterClockTest {
     private ClusterClock clock = start(OptionalLong.of(system.nowMs()));
 
     private ClusterClock start(OptionalLong lastRunMs) {
-        return new ClusterClock(system, health, new TimeWitnesses(system, lastRunMs));
+        return new ClusterClock(system, health, new TimeWitnesses(system, lastRunMs, OptionalLong.empty()));
     }
 
     private static Reading starting(long errorMs) {

@@ -31,6 +31,7 @@ final class AccountWatch {
     private final boolean mayStartEmpty;
     private final BindingCheck check;
     private final Predicate<GatewayEntry> mayBind;
+    private final GatewayTime time;
     private final Runnable changed;
 
     private volatile boolean isOpen;
@@ -61,7 +62,9 @@ final class AccountWatch {
             boolean mayStartEmpty,
             BindingCheck check,
             Predicate<GatewayEntry> mayBind,
+            GatewayTime time,
             Runnable changed) {
+        this.time = time;
         this.reactor = reactor;
         this.self = self;
         this.links = links;
@@ -124,10 +127,10 @@ final class AccountWatch {
         judge();
         if (!isOpen || isSuspect || !fault.isEmpty() || reactor.loop().nowMs() - readAtMs >= REREAD_MS) {
             int read = ++reads;
-            endpoint.send(
-                    StatedProfile.request(links.flags().key()),
-                    READ_TIMEOUT_MS,
-                    answer -> hear(read, ProfileReading.of(answer)));
+            endpoint.send(StatedProfile.request(links.flags().key()), READ_TIMEOUT_MS, answer -> {
+                time.follow(answer);
+                hear(read, ProfileReading.of(answer));
+            });
         }
         secondsWaited = Math.min(secondsWaited + 1, SECONDS_FOR_OUTAGE);
     }

@@ -1,6 +1,7 @@
 package pay.tessaly.engine.gateway;
 
 import java.util.List;
+import java.util.function.LongConsumer;
 import pay.tessaly.cluster.health.ClusterClock;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.http.HttpDates;
@@ -49,14 +50,20 @@ public final class GatewayTime {
             nextAskMs = loop.nowMs() + (clock.isChecked() ? RUNNING_PAUSE_MS : pauseMs);
             // Either call may hang while the other works.
             Request request = ++asked % 3 == 0 ? firstRow : profile;
-            gateways.forEach(gateway -> gateway.send(request, TIMEOUT_MS, this::hear));
+            gateways.forEach(gateway ->
+                    gateway.send(request, TIMEOUT_MS, answer -> readDate(answer, clock.witnesses()::hearService)));
         }
     }
 
-    private void hear(Response response) {
+    /** Takes the answer to one of the node's regular reads of a profile, so that the clock needs no calls of its own while all is well. */
+    void follow(Response answer) {
+        readDate(answer, clock.witnesses()::followService);
+    }
+
+    private static void readDate(Response response, LongConsumer then) {
         long dateMs = HttpDates.parse(response.headers().get("date"), NO_DATE);
         if (dateMs != NO_DATE) {
-            clock.witnesses().hearService(dateMs + HALF_A_SECOND_MS);
+            then.accept(dateMs + HALF_A_SECOND_MS);
         }
     }
 }

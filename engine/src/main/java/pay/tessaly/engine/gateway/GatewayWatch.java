@@ -50,6 +50,7 @@ public final class GatewayWatch {
     private final GatewayLinks links;
     private final Supplier<Gateways> gateways;
     private final BindingCheck check;
+    private final GatewayTime time;
     private final List<AccountWatch> accounts = new CopyOnWriteArrayList<>();
     private final Map<Integer, String> logged = new HashMap<>();
     private volatile boolean ticked;
@@ -61,7 +62,9 @@ public final class GatewayWatch {
             String self,
             GatewayLinks links,
             Supplier<Gateways> gateways,
-            BindingCheck check) {
+            BindingCheck check,
+            GatewayTime time) {
+        this.time = time;
         this.clusterSettings = clusterSettings;
         this.reactor = reactor;
         this.self = self;
@@ -73,7 +76,15 @@ public final class GatewayWatch {
     private void follow(GatewayEntry entry) {
         if (entry.place() == accounts.size()) {
             var account = new AccountWatch(
-                    reactor, self, links, entry, clusterSettings.mayStartEmpty(), check, this::mayBind, this::report);
+                    reactor,
+                    self,
+                    links,
+                    entry,
+                    clusterSettings.mayStartEmpty(),
+                    check,
+                    this::mayBind,
+                    time,
+                    this::report);
             if (wasAddedMeanwhile(entry.place())) {
                 account.open();
             }

@@ -99,6 +99,43 @@ class UnwitnessedTimeTest {
         assertThat(time.passUntil(this::isLed, 15_000)).isTrue();
     }
 
+    /** Machines with no battery, whose clocks go on from where they stopped. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void clocksThatStoodStillDuringTheStopLeadNoShardUntilTheyAreSet(boolean isGatewayWrongToo) {
+        long gatewaysErrorMs = isGatewayWrongToo ? AHEAD_MS : 0;
+        world.watchGateway();
+        world.found();
+        world.gateway().setDateErrorMs(gatewaysErrorMs);
+        time.passMs(12_000);
+        world.machines().forEach(Machine::kill);
+        time.passMs(3_600_000);
+        world.machines().forEach(machine -> machine.setWallErrorMs(-3_600_000));
+        world.machines().forEach(Machine::start);
+
+        assertThat(time.passUntil(this::isLed, 30_000)).isFalse();
+        assertThat(world.machine("n0").node().whyNotReady()).contains("fallen behind");
+
+        world.machines().forEach(machine -> machine.setWallErrorMs(0));
+        assertThat(time.passUntil(this::isLed, 15_000)).isTrue();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aShortStopNeedsNoOperatorBesideAGatewayThatIsAheadOrSilent(boolean isSilent) {
+        world.watchGateway();
+        world.found();
+        world.gateway().setDateErrorMs(AHEAD_MS);
+        time.passMs(12_000);
+        world.machines().forEach(Machine::kill);
+        if (isSilent) {
+            world.gateway().intercept(_ -> Response.NO_ANSWER);
+        }
+        world.machines().forEach(Machine::start);
+
+        assertThat(time.passUntil(this::isLed, 6000)).isTrue();
+    }
+
     private boolean isLed() {
         return world.machines().stream().anyMatch(machine -> machine.leads(1));
     }
