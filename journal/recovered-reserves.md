@@ -18,12 +18,13 @@ The ledger shards now commit the restore's stage, which also lets [a lost repaym
 | Debits that the backup's reserve covers | Exact |
 | Other debits or a debt, beside credits of another checkout | A hold |
 | A debit and a release of the same leg | A hold |
+| A longer period | A hold |
 | A new rate beside a sale or release | A hold, also for a new seller whose settings did come first |
-| A release that fell due meanwhile | It waits for the resume, so the debits draw first. The reserve may be larger until its next release |
+| A release that fell due meanwhile | It waits until the payouts open, so the debits draw first. The reserve may be larger until its next release |
 
 **A wrong guess.** We first delayed the timed release of pending funds too, and took that for the safe side. Seed 128 of `lost-books` showed the same difference for a release by a call, which the cluster can't delay. So both now get the hold.
 
-We also took every debit after the resume for new. A model-run test showed a lost refund that only the provider's list named, and that is booked later. So debits count until the payouts open, and a new one may then cause a needless hold.
+We also took every debit after the resume for new. A model-run test showed a lost refund that only the provider's list named, and that is booked later. So debits count until the payouts open, and a new one may then cause a needless hold. A further test showed one from [a second list](bugs/second-list-shrinks-the-reserve.md), so a lost refund's entry now says what it is.
 The same test showed that a waiting share wasn't taken from an older share's release. The suite below never releases a reserve, so it had missed that.
 
 **Evidence.** The suite `lost-books` plays 23 kinds of write, takes a backup at a random step, and restores by the manual. Half of its seeds send the payments again in a shuffled order first.

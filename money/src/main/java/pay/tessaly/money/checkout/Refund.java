@@ -163,7 +163,7 @@ public final class Refund extends OneStepSaga {
         if (context.keepsPast() && shares.card() > 0) {
             refundable.remember(checkout.key(), sold.seller(), refund, context);
         }
-        refund.reserve(context);
+        refund.reserve(known != null && context.level().atLeast(FeatureLevel.V0_8), context);
         return refund;
     }
 
@@ -175,15 +175,15 @@ public final class Refund extends OneStepSaga {
         return new RefundTerms.Place(checkout.order().legsByName().indexOf(leg), balance.disputeShares.size());
     }
 
-    private void reserve(Context context) {
-        post(
+    private void reserve(boolean isRecovered, Context context) {
+        Entry entry = entry(
                 EntryKind.REFUND_RESERVED,
                 "",
                 new Origin(
                                 context.level().atLeast(FeatureLevel.V0_6) ? gateway : GatewayNumber.BY_HASH,
                                 note.requester())
-                        .readableAt(context.level()),
-                context);
+                        .readableAt(context.level()));
+        post(isRecovered ? entry.recovered() : entry, context);
         if (shares.card() > 0) {
             step.open(context.nowMs());
             forEachOpenCall(context.effects()::opened);
@@ -193,7 +193,7 @@ public final class Refund extends OneStepSaga {
     }
 
     private void pay(Context context) {
-        post(EntryKind.REFUND_PAID, step.operation(), Origin.UNKNOWN.at(gateway), context);
+        post(entry(EntryKind.REFUND_PAID, step.operation(), Origin.UNKNOWN.at(gateway)), context);
         context.clawbacks().review(Saga.ownerOf(key), seller, context);
     }
 
@@ -209,7 +209,7 @@ public final class Refund extends OneStepSaga {
         } else if (step.isDeclined()) {
             refundable.giveBack(Saga.ownerOf(key), seller, this, context);
             context.clawbacks().review(Saga.ownerOf(key), seller, context);
-            post(EntryKind.REFUND_FAILED, "", Origin.UNKNOWN, context);
+            post(entry(EntryKind.REFUND_FAILED, "", Origin.UNKNOWN), context);
         }
         forEachOpenCall(context.effects()::opened);
         return true;
@@ -230,16 +230,18 @@ public final class Refund extends OneStepSaga {
         return isFinal();
     }
 
-    private void post(EntryKind kind, String operation, Origin origin, Context context) {
+    private void post(Entry entry, Context context) {
         unposted++;
+        context.post(entry, null);
+    }
+
+    private Entry entry(EntryKind kind, String operation, Origin origin) {
         Entry entry =
                 new Entry(kind, seller, currency, split(), Saga.ownerOf(key), Saga.idOf(key), operation).from(origin);
         // The sources get their shares only once the card has its own.
-        context.post(
-                kind == EntryKind.REFUND_PAID
-                        ? entry.shared(shares.funding(), 0)
-                        : entry.shared(Funding.NONE, shares.platformShare()),
-                null);
+        return kind == EntryKind.REFUND_PAID
+                ? entry.shared(shares.funding(), 0)
+                : entry.shared(Funding.NONE, shares.platformShare());
     }
 
     @Override

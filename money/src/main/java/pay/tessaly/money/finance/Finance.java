@@ -139,6 +139,8 @@ public final class Finance implements Encodable {
     private Reply byHand(Entry entry, long nowMs, Supplier<Reply> posting) {
         if (entry.kind() != EntryKind.ADJUSTMENT || entry.changeOf(Account.PAYABLE) < 0) {
             risk.reserves().noteDebt(entry.seller(), entry.currency(), nowMs);
+        } else {
+            risk.reserves().noteCredit(entry.seller(), entry.currency(), nowMs);
         }
         Reply reply = posting.get();
         risk.reserves().catchUp(entry.seller(), entry.currency(), nowMs);

@@ -20,7 +20,7 @@ final class RecoveredReserve implements Encodable {
     private final ShardHistory history;
     private final String key;
     private final RestoreProgress progress;
-    private boolean isDebitedNow;
+    private boolean hasLostDebitNow;
     private byte[] saved = new byte[0];
 
     /** What the backup's reserve has left once all lost debits have drawn on it. Below 0, the seller may have had a debt. */
@@ -59,8 +59,18 @@ final class RecoveredReserve implements Encodable {
         hasSeveral |= !firstCheckout.isEmpty() && !firstCheckout.equals(checkout);
         firstCheckout = firstCheckout.isEmpty() ? checkout : firstCheckout;
         hasCredit |= change > 0 && progress.isBeforeResume();
-        isDebitedNow = change < 0;
+        hasLostDebitNow = change < 0 && progress.mayBringDebits();
         room += Math.min(0, change);
+    }
+
+    /** Follows the {@link #note} of a refund that the lost cluster had made. */
+    void noteRecovered() {
+        hasLostDebitNow = true;
+    }
+
+    /** A lost debit may have drawn this before its release. */
+    void noteRelease(long amount) {
+        room -= Math.clamp(room, 0, amount);
     }
 
     /** For a change by hand that may have made or ended a debt. */
@@ -68,12 +78,9 @@ final class RecoveredReserve implements Encodable {
         note(NO_CHECKOUT, -Math.max(0, room) - 1);
     }
 
-    /** After the resume a credit is new, and so comes last. A debit may be a lost one until the payouts open. */
+    /** After the resume a credit is new, and so comes last. */
     boolean dependsOnOrder() {
-        return (progress.isBeforeResume() || (progress.mayBringDebits() && isDebitedNow))
-                && hasCredit
-                && hasSeveral
-                && room < 0;
+        return (progress.isBeforeResume() || hasLostDebitNow) && hasCredit && hasSeveral && room < 0;
     }
 
     /**

@@ -23,7 +23,7 @@ final class ReserveRecovery {
     private static final String BY_RATE =
             "a restore lost which of this seller's sales came before the change of their reserve, so it may differ from what it was";
 
-    enum LegEvent {
+    private enum LegEvent {
         DEBIT,
         RELEASE;
 
@@ -99,6 +99,13 @@ final class ReserveRecovery {
         }
     }
 
+    /** The lost cluster may have released by the old period what the new one still holds. */
+    void noteLongerPeriod(String seller, long nowMs) {
+        if (progress.isBeforeResume()) {
+            hold(seller, BY_RATE, nowMs);
+        }
+    }
+
     void noteProceeds(String seller, long nowMs) {
         if (progress.isBeforeResume() && isMarked(rateKey(seller))) {
             hold(seller, BY_RATE, nowMs);
@@ -106,12 +113,22 @@ final class ReserveRecovery {
     }
 
     /** A debit takes a leg's pending funds before their release, and the reserve after it. */
-    void noteLeg(LegId leg, LegEvent event, long nowMs) {
-        if (event == LegEvent.DEBIT ? progress.mayBringDebits() : progress.isBeforeResume()) {
-            mark(event.keyOf(leg));
-            if (Stream.of(LegEvent.values()).allMatch(each -> isMarked(each.keyOf(leg)))) {
-                hold(leg.seller(), BY_ORDER, nowMs);
-            }
+    void noteDebit(LegId leg, boolean isRecovered, long nowMs) {
+        if (progress.mayBringDebits() || (isRecovered && progress.isUnderWay())) {
+            noteLeg(leg, LegEvent.DEBIT, nowMs);
+        }
+    }
+
+    void noteRelease(LegId leg, long nowMs) {
+        if (progress.isBeforeResume()) {
+            noteLeg(leg, LegEvent.RELEASE, nowMs);
+        }
+    }
+
+    private void noteLeg(LegId leg, LegEvent event, long nowMs) {
+        mark(event.keyOf(leg));
+        if (Stream.of(LegEvent.values()).allMatch(each -> isMarked(each.keyOf(leg)))) {
+            hold(leg.seller(), BY_ORDER, nowMs);
         }
     }
 

@@ -116,6 +116,9 @@ public final class Reserves implements Encodable {
         if (terms.reserveBps() != (isKnown ? bpsOf(seller) : 0)) {
             recovery.noteNewRate(seller, nowMs);
         }
+        if (isKnown && terms.reserveMs() > requireNonNull(plans.get(seller)).periodMs) {
+            recovery.noteLongerPeriod(seller, nowMs);
+        }
         if (isKnown || terms.reserveMs() > 0) {
             put(new Plan(seller, terms.reserveBps(), terms.reserveMs(), isKnown ? nowMs : NEVER));
         }
@@ -152,12 +155,17 @@ public final class Reserves implements Encodable {
         long change =
                 balance(seller, currency, Account.PAYABLE).subtract(before).longValueExact();
         if (change != 0) {
-            recovery.note(seller, currency, nowMs, reserve -> reserve.note(entry.checkout(), change));
+            recovery.note(seller, currency, nowMs, reserve -> {
+                reserve.note(entry.checkout(), change);
+                if (entry.isRecovered()) {
+                    reserve.noteRecovered();
+                }
+            });
         }
         if (isSale && change > 0) {
             recovery.noteProceeds(seller, nowMs);
         } else if (!isSale && entry.changeOf(Account.PAYABLE) < 0) {
-            recovery.noteLeg(legOf(entry), ReserveRecovery.LegEvent.DEBIT, nowMs);
+            recovery.noteDebit(legOf(entry), entry.isRecovered(), nowMs);
         }
         if (hasNewRules() && entry.deferral() != null && change != 0 && pending.pendingAfter(entry) != null) {
             // What the sale made payable only covers the debits that came ahead of it.
@@ -176,6 +184,13 @@ public final class Reserves implements Encodable {
     void noteDebt(String seller, String currency, long nowMs) {
         if (plans.containsKey(seller)) {
             recovery.note(seller, currency, nowMs, RecoveredReserve::noteDebt);
+        }
+    }
+
+    /** Must come before any other change that may raise the payable balance, and so repay a debt in the place of a lost sale. */
+    public void noteCredit(String seller, String currency, long nowMs) {
+        if (plans.containsKey(seller)) {
+            recovery.note(seller, currency, nowMs, reserve -> reserve.note(RecoveredReserve.NO_CHECKOUT, 0));
         }
     }
 
@@ -270,7 +285,7 @@ public final class Reserves implements Encodable {
             recovery.note(
                     funds.seller(), funds.currency(), nowMs, reserve -> reserve.note(funds.checkout(), funds.amount()));
             recovery.noteProceeds(funds.seller(), nowMs);
-            recovery.noteLeg(funds.leg(), ReserveRecovery.LegEvent.RELEASE, nowMs);
+            recovery.noteRelease(funds.leg(), nowMs);
             LegStory story = hasNewRules() ? stories.find(funds.leg()) : null;
             if (story != null) {
                 long forgone = new ForgoneShares(history, funds.seller(), funds.currency()).total();
@@ -326,7 +341,7 @@ public final class Reserves implements Encodable {
 
     /** The earliest time at which a reserve is to be looked at. A restore's lost debits draw first, which leaves it the most. */
     public long nextDueMs() {
-        return byTime.isEmpty() || recovery.progress().isBeforeResume() ? NEVER : byTime.first().dueMs;
+        return byTime.isEmpty() || recovery.progress().mayBringDebits() ? NEVER : byTime.first().dueMs;
     }
 
     public FinanceCommand nextStep() {
@@ -367,6 +382,7 @@ public final class Reserves implements Encodable {
             long dueMs = plan.periodMs == 0 ? nowMs : noted.atMs + plan.periodMs;
             if (dueMs <= nowMs || noted.sum.compareTo(left) <= 0) {
                 long due = atMost(Split.MAX_AMOUNT, noted.sum.subtract(left));
+                recovery.note(plan.seller, currency, nowMs, reserve -> reserve.noteRelease(due));
                 move(EntryKind.RESERVE_RELEASED, plan.seller, currency, "", due, nowMs);
                 nextMs = due == Split.MAX_AMOUNT ? Math.min(nextMs, nowMs + plan.pauseMs()) : nextMs;
                 break;

@@ -32,6 +32,7 @@ public record RestoreProgress(long backupAtMs, Stage stage) implements Encodable
         return stage.compareTo(Stage.AWAITING_LIST) < 0;
     }
 
+    /** From then on, only a refund that says so is a lost one. */
     boolean mayBringDebits() {
         return stage.compareTo(Stage.SEARCHING) < 0;
     }

@@ -34,6 +34,7 @@ public final class Entry implements Encodable {
     private static final int FUNDING = Origin.LAST_TAG + 1;
     private static final int PLATFORM_SHARE = FUNDING + 1;
     private static final int DISPUTED = PLATFORM_SHARE + 1;
+    private static final int RECOVERED = DISPUTED + 1;
 
     /** What only some entries have. */
     public sealed interface Note extends Encodable permits Adjustment, Deferral {}
@@ -46,6 +47,7 @@ public final class Entry implements Encodable {
     private final Funding funding;
     private final long platformShare;
     private final long disputed;
+    private final boolean isRecovered;
     private final long placedAtMs;
 
     /** Any tagged fields come first, so an entry that has none is in the form of the first release. */
@@ -70,7 +72,20 @@ public final class Entry implements Encodable {
             Origin origin,
             Funding funding,
             long platformShare) {
-        this(kind, seller, currency, split, checkout, transfer, operation, note, origin, funding, platformShare, 0);
+        this(
+                kind,
+                seller,
+                currency,
+                split,
+                checkout,
+                transfer,
+                operation,
+                note,
+                origin,
+                funding,
+                platformShare,
+                0,
+                false);
     }
 
     private Entry(
@@ -85,7 +100,8 @@ public final class Entry implements Encodable {
             Origin origin,
             Funding funding,
             long platformShare,
-            long disputed) {
+            long disputed,
+            boolean isRecovered) {
         Invariant.check(
                 (kind == EntryKind.ADJUSTMENT) == (note instanceof Adjustment),
                 "only an adjustment names its accounts");
@@ -98,6 +114,7 @@ public final class Entry implements Encodable {
         this.funding = funding;
         this.platformShare = platformShare;
         this.disputed = disputed;
+        this.isRecovered = isRecovered;
         placedAtMs = 0;
         Encoder out = new Encoder(
                 USUAL_OTHER_BYTES + seller.length() + checkout.length() + transfer.length() + operation.length());
@@ -106,6 +123,7 @@ public final class Entry implements Encodable {
                     .nested(FUNDING, funding.orNull())
                     .number(PLATFORM_SHARE, platformShare)
                     .number(DISPUTED, disputed)
+                    .flag(RECOVERED, isRecovered)
                     .end();
         }
         sellerAt = out.number(note instanceof Deferral ? DEFERRED_SALE : kind.number())
@@ -127,7 +145,7 @@ public final class Entry implements Encodable {
     private Entry(Decoder in) {
         placedAtMs = in.skipIf(PLACED) ? in.number() : 0;
         Text all = in.unread();
-        TaggedFields fields = TaggedFields.readIfAny(in, DISPUTED);
+        TaggedFields fields = TaggedFields.readIfAny(in, RECOVERED);
         int number = in.count();
         kind = number == DEFERRED_SALE ? EntryKind.SALE : EntryKind.of(number);
         sellerAt = all.length() - in.remaining();
@@ -143,6 +161,7 @@ public final class Entry implements Encodable {
         funding = Funding.in(fields, FUNDING);
         platformShare = fields.number(PLATFORM_SHARE);
         disputed = fields.number(DISPUTED);
+        isRecovered = fields.flag(RECOVERED);
         size = all.length() - in.remaining();
         form = Arrays.copyOfRange(all.bytes(), all.from(), all.from() + size);
     }
@@ -157,6 +176,7 @@ public final class Entry implements Encodable {
         funding = same.funding;
         platformShare = same.platformShare;
         disputed = same.disputed;
+        isRecovered = same.isRecovered;
         form = same.form;
         size = same.size;
         sellerAt = same.sellerAt;
@@ -260,7 +280,18 @@ public final class Entry implements Encodable {
     }
 
     public Entry disputing(long amount) {
-        return amount == disputed ? this : copy(checkoutText(), sellerText(), origin, funding, platformShare, amount);
+        return amount == disputed
+                ? this
+                : copy(checkoutText(), sellerText(), origin, funding, platformShare, amount, isRecovered);
+    }
+
+    /** Whether it reserves a refund that a lost cluster had made, and so belongs further back in its seller's entries. Since V0_8. */
+    public boolean isRecovered() {
+        return isRecovered;
+    }
+
+    public Entry recovered() {
+        return copy(checkoutText(), sellerText(), origin, funding, platformShare, disputed, true);
     }
 
     /**
@@ -330,16 +361,23 @@ public final class Entry implements Encodable {
     public Entry from(Origin source) {
         return source.equals(origin)
                 ? this
-                : copy(checkoutText(), sellerText(), source, funding, platformShare, disputed);
+                : copy(checkoutText(), sellerText(), source, funding, platformShare, disputed, isRecovered);
     }
 
     public Entry shared(Funding bySources, long byPlatform) {
         return bySources.equals(funding) && byPlatform == platformShare
                 ? this
-                : copy(checkoutText(), sellerText(), origin, bySources, byPlatform, disputed);
+                : copy(checkoutText(), sellerText(), origin, bySources, byPlatform, disputed, isRecovered);
     }
 
-    private Entry copy(Text checkout, Text seller, Origin source, Funding bySources, long byPlatform, long ofDisputes) {
+    private Entry copy(
+            Text checkout,
+            Text seller,
+            Origin source,
+            Funding bySources,
+            long byPlatform,
+            long ofDisputes,
+            boolean wasLost) {
         Decoder ids = formFrom(transferAt);
         return new Entry(
                 kind,
@@ -353,7 +391,8 @@ public final class Entry implements Encodable {
                 source,
                 bySources,
                 byPlatform,
-                ofDisputes);
+                ofDisputes,
+                wasLost);
     }
 
     /** The ledger shard of its {@link #homeOf home}, among so many. */
@@ -367,7 +406,8 @@ public final class Entry implements Encodable {
     }
 
     Entry of(String otherCheckout, String otherSeller) {
-        return copy(Text.of(otherCheckout), Text.of(otherSeller), origin, funding, platformShare, disputed);
+        return copy(
+                Text.of(otherCheckout), Text.of(otherSeller), origin, funding, platformShare, disputed, isRecovered);
     }
 
     public Entry at(GatewayNumber gateway) {
@@ -462,6 +502,9 @@ public final class Entry implements Encodable {
 
     /** The level that a shard needs to read it. */
     public FeatureLevel since() {
+        if (isRecovered) {
+            return FeatureLevel.V0_8;
+        }
         if (placedAtMs != 0
                 || kind.cause() == EntryKind.Cause.RESERVE
                 || kind.cause() == EntryKind.Cause.DEBT
@@ -478,7 +521,7 @@ public final class Entry implements Encodable {
     }
 
     private boolean hasFields() {
-        return !origin.isUnknown() || !funding.isEmpty() || platformShare != 0 || disputed != 0;
+        return !origin.isUnknown() || !funding.isEmpty() || platformShare != 0 || disputed != 0 || isRecovered;
     }
 
     /** Its binary form. */

@@ -315,6 +315,7 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
     }
 
     void settle(Payout payout, Outcome outcome, long nowMs, Effects effects) {
+        reserves().noteCredit(outcome.ref().owner(), payout.currency(), nowMs);
         if (payout.settle(outcome, journal, nowMs, effects)) {
             markIfFinished(payout, nowMs);
             effects.settled(outcome.ref());

@@ -118,6 +118,7 @@ public record PayoutBooks(Ledger shard, Effects effects) implements Books {
         }
         shard.markReturned(key, amount, nowMs);
         effects.restated(key);
+        shard.finance().risk().reserves().noteCredit(parent.owner(), fact.currency(), nowMs);
         post(
                 new Entry(
                                 EntryKind.PAYOUT_RETURNED,

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Violation;
@@ -71,9 +73,7 @@ class RestoredBooksTest {
         setReserve(1000);
         shop.backUp();
         shop.sell("one", "a");
-        shop.world.gateway().setWeather(ForgottenKeyTest.WITH_BANK);
-        assertThat(shop.refund("one", "a", 900).text("status")).isEqualTo("pending");
-        shop.world.gateway().setWeather(Weather.INSTANT);
+        loseAPendingRefund();
         shop.sell("two", "a");
 
         shop.restoreAndPromote();
@@ -83,8 +83,77 @@ class RestoredBooksTest {
         shop.sell("new", "a");
         assertThat(holds()).isEmpty();
         shop.steps.nameKnownGateways();
-        String cluster = shop.world.placement().orElseThrow().clusterName();
-        shop.steps.require("pending", "{\"references\": [\"" + cluster + ":r:one:r:1\"]}");
+        listThatRefund();
+
+        assertThat(holds()).singleElement().asString().contains("the order of this seller's sales and debits");
+    }
+
+    @Test
+    void onceThePayoutsAreOpenOnlyALostRefundHoldsItsSeller() {
+        setReserve(1000);
+        shop.backUp();
+        shop.sell("one", "a");
+        loseAPendingRefund();
+        shop.sell("two", "a");
+
+        shop.restoreAndPromote();
+        shop.order("one", "", "a");
+        shop.order("two", "", "a");
+        resume();
+        assertThat(shop.refund("two", "a", 10).text("status")).isEqualTo("succeeded");
+        assertThat(holds()).isEmpty();
+        listThatRefund();
+
+        assertThat(holds()).singleElement().asString().contains("the order of this seller's sales and debits");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aShareThatFellDueIsDrawnByALostRefundOrItsSellerIsHeld(boolean isInFirstList) {
+        require("PUT /v1/sellers/a/settings {'reserve':{'bps':10000,'hold_s':200}}");
+        shop.sell("one", "a");
+        shop.backUp();
+        loseAPendingRefund();
+        shop.world.time().passMs(210_000);
+        shop.sell("two", "a");
+
+        shop.restoreAndPromote();
+        shop.order("two", "", "a");
+        if (isInFirstList) {
+            shop.steps.resumeSales("{}");
+            shop.steps.nameKnownGateways();
+            listThatRefund();
+        }
+        resume();
+        listThatRefund();
+
+        assertThat(holds()).hasSize(isInFirstList ? 0 : 1);
+        assertThat(reserve()).isEqualTo(isInFirstList ? 1000 : 100);
+    }
+
+    @Test
+    void aSellerIsHeldIfTheirReserveMayHaveBeenReleasedByAShorterPeriod() {
+        require("PUT /v1/sellers/a/settings {'reserve':{'bps':5000,'hold_s':600}}");
+        shop.sell("one", "a");
+        shop.backUp();
+
+        shop.restoreAndPromote();
+        setReserve(5000);
+
+        assertThat(holds()).singleElement().asString().contains("before the change of their reserve");
+    }
+
+    @Test
+    void aSellerIsHeldIfASaleMayHaveRepaidTheirDebt() {
+        setReserve(1000);
+        require(adjustment("debt", "seller:a:payable", "platform:adjustments"));
+        shop.backUp();
+        shop.sell("one", "a");
+
+        shop.restoreAndPromote();
+        require(adjustment("credit", "platform:adjustments", "seller:a:payable"));
+        shop.order("one", "", "a");
+        resume();
 
         assertThat(holds()).singleElement().asString().contains("the order of this seller's sales and debits");
     }
@@ -219,6 +288,23 @@ class RestoredBooksTest {
                                 .body()
                                 .path("version")
                                 .asLong(0)));
+    }
+
+    private static String adjustment(String id, String debit, String credit) {
+        return "PUT /v1/sellers/a/adjustments/%s {'currency':'USD','amount':1000,'debit':'%s','credit':'%s','reason':'r'}"
+                .formatted(id, debit, credit);
+    }
+
+    private void loseAPendingRefund() {
+        shop.world.gateway().setWeather(ForgottenKeyTest.WITH_BANK);
+        assertThat(shop.refund("one", "a", 900).text("status")).isEqualTo("pending");
+        shop.world.gateway().setWeather(Weather.INSTANT);
+    }
+
+    private void listThatRefund() {
+        String cluster = shop.world.placement().orElseThrow().clusterName();
+        shop.steps.require("pending", "{\"references\": [\"" + cluster + ":r:one:r:1\"]}");
+        shop.world.time().passMs(2000);
     }
 
     private void resume() {
