@@ -1,5 +1,6 @@
 package pay.tessaly.engine.leader;
 
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.route.Answer;
@@ -52,17 +53,17 @@ final class CheckoutScreen extends SagaScreen<CheckoutCommand> {
         };
     }
 
-    /** The other legs may never ship, so the sum must be one that the gateway takes after each. Captures that are being saved only add to it. */
+    /** Captures that are still being saved can only add to the sum that this judges. */
     private @Nullable Answer refusalOfShipment(CheckoutCommand.CaptureLeg asked) {
         if (!gateways.limitsCaptures()
                 || !view.newest().featureLevel().atLeast(FeatureLevel.V0_8)
                 || !(orchestrator.find(asked.id()) instanceof Checkout checkout)) {
             return null;
         }
-        long sum = PerLeg.sharedCaptureAfter(checkout, asked.seller(), asked.terms());
-        return sum == 0 || gateways.canCapture(sum, checkout.order().currency())
-                ? null
-                : Answer.ok(Verdict.NOT_CHARGEABLE::writeReply);
+        LongPredicate canCapture = sum -> gateways.canCapture(sum, checkout.order().currency());
+        return PerLeg.isUnchargeable(checkout, asked.seller(), asked.terms(), canCapture)
+                ? Answer.ok(Verdict.NOT_CHARGEABLE::writeReply)
+                : null;
     }
 
     static String keyOf(CheckoutCommand.AskRefund refund) {

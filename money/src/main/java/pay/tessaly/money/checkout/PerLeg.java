@@ -1,5 +1,7 @@
 package pay.tessaly.money.checkout;
 
+import java.util.stream.LongStream;
+import java.util.function.LongPredicate;
 import static pay.tessaly.money.checkout.CheckoutSteps.NO_LEG;
 
 import java.util.ArrayList;
@@ -139,16 +141,28 @@ public final class PerLeg implements Encodable {
         return Verdict.OK;
     }
 
-    /** What the order's one capture would be for, if this were the last leg to ship. It is 0 if the call would add nothing to that. */
-    public static long sharedCaptureAfter(Checkout checkout, String seller, LegTerms asked) {
+    /**
+     * Whether a leg's capture must be refused, since the order's one capture couldn't be made if no other leg shipped. Legs that are
+     * chargeable only together are let through, or none of them could go first.
+     */
+    public static boolean isUnchargeable(Checkout checkout, String seller, LegTerms asked, LongPredicate canCapture) {
         CheckoutSteps steps = checkout.steps();
         if (!steps.oneCapture || !checkout.awaitsCallOn(seller)) {
-            return 0;
+            return false;
         }
         Order.Leg leg = checkout.order().legs().get(checkout.order().legOf(seller));
         Split terms = asked.within(leg.split());
         long card = terms == null ? 0 : leg.reducedTo(terms).card();
-        return card == 0 || steps.perLeg == null ? card : card + steps.soldCard(NO_LEG);
+        long shipped = steps.perLeg == null ? 0 : steps.soldCard(NO_LEG);
+        if (card == 0 || canCapture.test(shipped + card)) {
+            return false;
+        }
+        long[] others = checkout.waitingLegs().stream()
+                .filter(each -> !each.seller().equals(leg.seller()) && each.card() > 0)
+                .mapToLong(Order.Leg::card)
+                .toArray();
+        return LongStream.of(others).anyMatch(other -> canCapture.test(shipped + other))
+                || !canCapture.test(shipped + card + LongStream.of(others).sum());
     }
 
     /** Without an id, only its request tells a repeat from a second parcel. */

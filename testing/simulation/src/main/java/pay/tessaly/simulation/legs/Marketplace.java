@@ -137,7 +137,7 @@ public final class Marketplace implements Scenario {
         }
     }
 
-    /** Stripe takes no capture under 50, so such a leg is refused at once, and is never declined for it later. */
+    /** Stripe takes no capture under 50, so such a leg is refused at once, unless it needs other small ones to reach that. */
     private void cancelUnchargeable(MarketOrder order) {
         for (Leg leg : order.legs) {
             if (order.status(leg).equals("pending")
@@ -147,7 +147,8 @@ public final class Marketplace implements Scenario {
                 settle();
             }
             Violation.unless(
-                    !order.shown(leg).path("decline_code").asString("").equals("amount_too_small"),
+                    !order.shown(leg).path("decline_code").asString("").equals("amount_too_small")
+                            || order.legs.stream().anyMatch(other -> other.amount() < 50 && !other.equals(leg)),
                     "a leg was declined for its amount: %s",
                     order);
         }

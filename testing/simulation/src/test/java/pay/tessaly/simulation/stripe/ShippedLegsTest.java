@@ -61,6 +61,16 @@ class ShippedLegsTest {
     }
 
     @Test
+    void legsThatAreEnoughOnlyTogetherAreNot() {
+        order(ORDER, "{'seller': 'a', 'amount': 30}, {'seller': 'b', 'amount': 30}, {'seller': 'c', 'amount': 30}");
+        assertThat(end("a", "cancel", "")).isEmpty();
+        assertThat(end("b", "capture", "{\"amount\": 19}")).isEqualTo("not_chargeable");
+        assertThat(end("b", "capture", "{}")).isEmpty();
+        assertThat(end("c", "capture", "{}")).isEmpty();
+        assertThat(statuses()).containsExactly("canceled", "captured", "captured");
+    }
+
+    @Test
     @ExpectedToFail(value = "expired-hold-leaves-shipped-legs-unpaid", withExceptions = AssertionError.class)
     void aShippedLegIsPaidAfterAnOutageThatOutlastsItsHold() {
         shipAndOutlastTheHold();
