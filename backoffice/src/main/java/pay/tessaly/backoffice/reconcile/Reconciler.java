@@ -1,5 +1,6 @@
 package pay.tessaly.backoffice.reconcile;
 
+import pay.tessaly.engine.recovery.Era;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -127,6 +128,7 @@ final class Reconciler implements Duty {
                 references,
                 () -> leader.gate().isStandby()
                         || RecoveryStage.of(reactor.view().placement()) != RecoveryStage.LIVE,
+                () -> Era.beganAtMs(reactor.view().placement()),
                 sinceMs -> roster().count() == 1
                         && reactor.loop().mostMsSince(sinceMs)
                                 < context.gateways().at(0).keyTtlMs() / 2);

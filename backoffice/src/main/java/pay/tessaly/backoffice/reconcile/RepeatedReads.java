@@ -1,5 +1,7 @@
 package pay.tessaly.backoffice.reconcile;
 
+import pay.tessaly.engine.gateway.GatewayOperation;
+import org.jspecify.annotations.Nullable;
 import java.util.Iterator;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -42,8 +44,8 @@ final class RepeatedReads implements Settlements {
     }
 
     @Override
-    public void readReference(String operation, Consumer<String> then, Runnable failed) {
-        feed.readReference(operation, then, failed);
+    public void readOperation(String operation, Consumer<@Nullable GatewayOperation> then, Runnable failed) {
+        feed.readOperation(operation, then, failed);
     }
 
     private final class Read<T> {

@@ -1,5 +1,6 @@
 package pay.tessaly.backoffice.reconcile;
 
+import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -59,6 +60,10 @@ final class RollbackCheck {
     private final FeedPositions seen;
     private final References references;
     private final BooleanSupplier expectsLostRows;
+    private final LongSupplier resumedAtMs;
+
+    /** The operations that a lost cluster left pending, and that no restore booked. Their rows become breaks. */
+    private final Set<String> ofLostCluster = new HashSet<>();
 
     /** The checkouts that have more than captures, or whose capture was asked for in a lost write. A repeat of one would meet its old successes, and pass for a sale. */
     private final Set<String> undone = new HashSet<>();
@@ -73,6 +78,7 @@ final class RollbackCheck {
 
     /**
      * @param expectsLostRows whether the cluster is recovering from a restore, which deals with such rows itself
+     * @param resumedAtMs when it resumed after a restore that lost history, or 0
      * @param keysLastSince whether a call from this time of day on, if it is made again, is sure to meet its old key
      */
     RollbackCheck(
@@ -81,7 +87,9 @@ final class RollbackCheck {
             Reconciliation state,
             References references,
             BooleanSupplier expectsLostRows,
+            LongSupplier resumedAtMs,
             LongPredicate keysLastSince) {
+        this.resumedAtMs = resumedAtMs;
         this.leader = leader;
         continuity = leader.continuity();
         this.loop = loop;
@@ -125,7 +133,9 @@ final class RollbackCheck {
         if (!suspects.isEmpty() && !continuity.isBroken() && !hasLedSinceReading(suspects.getLast())) {
             return false;
         }
-        if (suspects.size() + disowned.size() > FEW_ROWS && !suspects.isEmpty()) {
+        // After a restore, any number of rows may be a lost cluster's, so each is asked about.
+        int unasked = resumedAtMs.getAsLong() == 0 ? suspects.size() : 1;
+        if (unasked + disowned.size() > FEW_ROWS && !suspects.isEmpty()) {
             refuteBy(suspects.getFirst());
         } else if (!suspects.isEmpty() && !continuity.isBroken()) {
             confirm(suspects.getFirst(), gateway.get());
@@ -197,6 +207,7 @@ final class RollbackCheck {
                 && books.ownership().owns(ref.owner())
                 && suspects.size() <= FEW_ROWS
                 && disowned.getOrDefault(row.movement().id(), 0) < DENIALS
+                && !ofLostCluster.contains(row.movement().id())
                 && books.neverMeant(ref)
                 && !isOfKnownLoss(row, ref, gateway)) {
             suspects.add(row);
@@ -216,12 +227,14 @@ final class RollbackCheck {
         }
         isConfirming = true;
         String operation = row.movement().id();
-        gateway.readReference(
+        gateway.readOperation(
                 operation,
-                reference -> {
+                shown -> {
                     isConfirming = false;
-                    if (reference.isEmpty()) {
+                    if (shown == null || shown.reference().isEmpty()) {
                         disowned.merge(operation, 1, Integer::sum);
+                    } else if (shown.createdAtMs() < resumedAtMs.getAsLong()) {
+                        ofLostCluster.add(operation);
                     } else if (continuity.isWatched()) {
                         refuteBy(row);
                     }

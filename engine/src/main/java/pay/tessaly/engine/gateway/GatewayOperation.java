@@ -1,5 +1,6 @@
 package pay.tessaly.engine.gateway;
 
+import pay.tessaly.money.checkout.RefundTerms;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.Comparator;
@@ -48,7 +49,8 @@ public record GatewayOperation(String id, JsonFields fields, GatewayNumber gatew
         DECLINE_CODE,
         ACTION_URL,
         PASSED_AT,
-        CAPTURE_BEFORE
+        CAPTURE_BEFORE,
+        CREATED_AT
     }
 
     private static final JsonFields.Names NAMES =
@@ -159,6 +161,11 @@ public record GatewayOperation(String id, JsonFields fields, GatewayNumber gatew
         } catch (DateTimeException | ArithmeticException _) {
             return ifUntold;
         }
+    }
+
+    /** When it was asked for, or {@link Long#MAX_VALUE} if that isn't known. A refund's own terms say so at any gateway. */
+    public long createdAtMs() {
+        return RefundTerms.createdAtMs(label("terms")).orElseGet(() -> timeMs(Field.CREATED_AT, Long.MAX_VALUE));
     }
 
     private long captureBeforeMs() {

@@ -1,5 +1,6 @@
 package pay.tessaly.engine.gateway;
 
+import org.jspecify.annotations.Nullable;
 import java.util.Iterator;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -207,21 +208,21 @@ public final class HttpSettlements implements Settlements {
     }
 
     @Override
-    public void readReference(String operation, Consumer<String> then, Runnable failed) {
+    public void readOperation(String operation, Consumer<@Nullable GatewayOperation> then, Runnable failed) {
         endpoint.send(get(HttpGateway.pathOf(operation), key), OPERATION_TIMEOUT_MS, response -> {
             switch (response.status()) {
-                case 200, 202 -> referenceIn(response.body(), operation).ifPresentOrElse(then, failed);
-                case 400, 404, 422 -> then.accept("");
+                case 200, 202 -> operationIn(response.body(), operation).ifPresentOrElse(then, failed);
+                case 400, 404, 422 -> then.accept(null);
                 default -> failed.run();
             }
         });
     }
 
     /** Another operation, or a body that can't be read, says nothing of this one. */
-    private static Optional<String> referenceIn(byte[] body, String operation) {
+    private static Optional<GatewayOperation> operationIn(byte[] body, String operation) {
         try {
             GatewayOperation found = HttpAnswers.operation(body);
-            return found.id().equals(operation) ? Optional.of(found.reference()) : Optional.empty();
+            return found.id().equals(operation) ? Optional.of(found) : Optional.empty();
         } catch (JacksonException | MalformedException _) {
             return Optional.empty();
         }

@@ -216,7 +216,12 @@ public interface Settlements {
      * @param failed is run if asking again may help
      */
     default void readReference(String operation, Consumer<String> then, Runnable failed) {
-        then.accept("");
+        readOperation(operation, found -> then.accept(found == null ? "" : found.reference()), failed);
+    }
+
+    /** The same for the whole operation, which is null if the gateway shows none. */
+    default void readOperation(String operation, Consumer<@Nullable GatewayOperation> then, Runnable failed) {
+        then.accept(null);
     }
 
     /** While this holds, a request for rows that isn't answered at once is sent again. It replaces the last such condition. */

@@ -37,7 +37,7 @@ public final class Era {
     }
 
     /** The time of day of the resume, or 0 if there was none. */
-    static long beganAtMs(Placement placement) {
+    public static long beganAtMs(Placement placement) {
         return BEGAN_AT.in(placement);
     }
 

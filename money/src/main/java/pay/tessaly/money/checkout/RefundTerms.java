@@ -1,5 +1,6 @@
 package pay.tessaly.money.checkout;
 
+import java.util.OptionalLong;
 import java.util.Arrays;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -64,6 +65,12 @@ public record RefundTerms(
         return parts.matches() && parts.group("leg") != null
                 ? new Place((int) number(parts, "leg"), (int) number(parts, "disputes"))
                 : null;
+    }
+
+    /** Empty unless these are a refund's terms. */
+    public static OptionalLong createdAtMs(String text) {
+        Matcher parts = TEXT.matcher(text);
+        return parts.matches() ? OptionalLong.of(number(parts, "created")) : OptionalLong.empty();
     }
 
     /** @param ofLeg the sources that the leg was sold with */

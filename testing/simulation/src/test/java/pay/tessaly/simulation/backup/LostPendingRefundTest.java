@@ -13,6 +13,7 @@ import pay.tessaly.simulation.world.Machine;
 /** A restore loses a pending refund. The bank pays it after the finish, while all nodes are down. */
 class LostPendingRefundTest {
     private final Shop shop = new Shop();
+    private int payouts;
 
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
@@ -23,10 +24,14 @@ class LostPendingRefundTest {
         assertThat(shop.made(OperationType.REFUND)).hasSize(1);
     }
 
-    /** The disks and the feed are the same as if the restored cluster had made it, and then gone back to snapshots. */
+    /** They are more than could pass for an adapter's mistakes. */
     @Test
-    void oneThatTheListLeftOutStopsTheShardForAnOperator() {
-        assertThat(checksThatFail(true, false)).containsOnly("rollback");
+    void norAreTheRefundsAndPayoutsThatTheListLeftOut() {
+        payouts = 5;
+        assertThat(checksThatFail(true, false)).doesNotContain("rollback");
+
+        shop.sell("next", "b");
+        assertThat(shop.world.client().get("/v1/reconciliation").path("open_breaks").asInt()).isEqualTo(6);
     }
 
     private List<String> checksThatFail(boolean isSaleInBackup, boolean isListed) {
@@ -39,6 +44,9 @@ class LostPendingRefundTest {
                 .gateway()
                 .setWeather(Weather.parse("{\"async\": 1, \"latency_ms\": {\"p50\": 300000, \"p99\": 300000}}"));
         shop.refund("c", "a", 400);
+        for (int number = 0; number < payouts; number++) {
+            shop.call("PUT", "/v1/sellers/a/payouts/p" + number, "{\"currency\": \"USD\", \"amount\": 10}");
+        }
         String reference = '"' + shop.world.placement().orElseThrow().clusterName() + ":r:c:r:1\"";
         shop.restoreAndPromote();
         shop.steps.resumeSales("{}");
