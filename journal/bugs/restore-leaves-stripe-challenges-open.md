@@ -9,6 +9,7 @@
 **Fix.** The list has every intent that may yet reserve money, and gives such a one's id beside its reference. The finish reads it by that id, and voids it.
 Older challenges take a second query of Stripe's search, before the one for holds, so a pass in between is in either.
 
-**Left.** If the order was made again after Stripe had forgotten its key, the first intent's challenge belongs to a known checkout, and isn't voided.
+**A second case.** If the order was made again after Stripe had forgotten its key, the first intent's challenge belonged to a known checkout, and wasn't voided.
+The finish now also voids one whose checkout has another authorization. That costs one more read of each such checkout. One whose own authorization is unanswered at that moment is passed over, since it may turn out to have this one.
 
-**Test.** `RestoredBooksTest.theFinishVoidsALostOrdersChallengeAtStripe`.
+**Test.** `RestoredBooksTest.theFinishVoidsALostOrdersChallengeAtStripe` and `andTheFirstChallengeOfAnOrderThatWasMadeAgainADayLater`.

@@ -1,5 +1,8 @@
 package pay.tessaly.api.backup;
 
+import pay.tessaly.money.checkout.Challenge;
+import pay.tessaly.money.checkout.Checkout;
+import pay.tessaly.cluster.placement.Shard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -131,7 +134,7 @@ public record LostHolds(GatewayLinks links, Function<Reactor, Gateways> gateways
         List<Listed> lost = new ArrayList<>();
         Fanout.forEach(
                 refs,
-                (listed, next) -> ifUnknown(exchange, listed.ref.owner(), next, () -> {
+                (listed, next) -> ifSpare(exchange, listed, next, () -> {
                     lost.add(listed);
                     next.run();
                 }),
@@ -163,9 +166,9 @@ public record LostHolds(GatewayLinks links, Function<Reactor, Gateways> gateways
                         ? new Problem(409, "not_shown", "no gateway shows an authorization of " + ref.owner())
                         : Problem.unavailable("a gateway's search doesn't answer");
             }
-            ifUnknown(
+            ifSpare(
                     exchange,
-                    ref.owner(),
+                    listed,
                     () -> then.accept(List.of()),
                     () -> then.accept(found.stream()
                             .filter(each -> each.traceStatus() != Trace.Status.DECLINED)
@@ -180,13 +183,22 @@ public record LostHolds(GatewayLinks links, Function<Reactor, Gateways> gateways
         }
     }
 
-    private static void ifUnknown(Exchange exchange, String id, Runnable ifKnown, Runnable then) {
-        ResentPayments.ifUnknown(
-                exchange,
-                exchange.placement().owner(ShardKinds.CHECKOUT, id),
-                new Query.Find(id, Query.Until.NOW, 0),
-                ifKnown,
-                then);
+    /** An order that is made again can't find a challenge that no search shows, and gets another once the gateway has forgotten its key. */
+    private static void ifSpare(Exchange exchange, Listed listed, Runnable ifWanted, Runnable then) {
+        String id = listed.ref.owner();
+        String operation = OpenHolds.idIn(listed.text);
+        Shard owner = exchange.placement().owner(ShardKinds.CHECKOUT, id);
+        Query find = new Query.Find(id, Query.Until.NOW, 0);
+        Runnable compare = () -> exchange.read(
+                owner, find, saved -> (hasAnother(Checkout.read(id, saved), operation) ? then : ifWanted).run());
+        ResentPayments.ifUnknown(exchange, owner, find, operation.isEmpty() ? ifWanted : compare, then);
+    }
+
+    /** An attempt that has yet to be answered may still turn out to have this one. */
+    private static boolean hasAnother(Checkout checkout, String operation) {
+        Challenge challenge = checkout.challenge();
+        String own = challenge == null ? checkout.steps().authorization().operation() : challenge.operation();
+        return !own.equals(operation) && (challenge != null || !checkout.steps().authorization().isOpen());
     }
 
     /** A second void does no harm, and a key may have stored an error, so each has a key of its own. */

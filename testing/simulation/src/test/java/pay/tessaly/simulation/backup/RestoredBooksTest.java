@@ -1,5 +1,7 @@
 package pay.tessaly.simulation.backup;
 
+import pay.tessaly.simulation.world.Machine;
+import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
@@ -262,6 +264,28 @@ class RestoredBooksTest {
                         .number("voided"))
                 .isOne();
         assertThat(listedHolds()).isEmpty();
+    }
+
+    @Test
+    void andTheFirstChallengeOfAnOrderThatWasMadeAgainADayLater() {
+        shop = Shop.atStripe();
+        shop.backUp();
+        String order = "PUT /v1/checkouts/lost?wait=5 {'shopper':'u','currency':'USD','payment_method':'tok_3ds',"
+                + "'three_d_secure':{'return_url':'https://shop/'},'legs':[{'seller':'a','amount':1000}]}";
+        require(order);
+        shop.world.machines().forEach(Machine::kill);
+        shop.world.time().passMs(25 * 3_600_000L);
+        shop.restoreAndPromote();
+        shop.steps.resume("{}");
+        shop.world.client().claimAllAreNew();
+        String page = URI.create(require(order).body().at("/action/url").asString()).getPath();
+        require("DELETE /v1/restore");
+
+        assertThat(listedHolds()).hasSize(2);
+        listedHolds().forEach(each -> require("POST /v1/restore/holds {'references':['%s']}".formatted(each)));
+        assertThat(listedHolds()).hasSize(1);
+        shop.world.gateway().control("POST", page + "/pass", "");
+        assertThat(require("POST /v1/checkouts/lost/resume?wait=9").text("status")).isEqualTo("completed");
     }
 
     private List<String> holds() {
