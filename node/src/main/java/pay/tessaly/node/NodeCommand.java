@@ -1,5 +1,6 @@
 package pay.tessaly.node;
 
+import pay.tessaly.api.payments.CallbackRoute;
 import com.sun.management.OperatingSystemMXBean;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -145,7 +146,8 @@ public abstract class NodeCommand implements Callable<Integer> {
         network.shareConnections(roles.pairs(), () -> view.memberCount() >= MIN_NODES_FOR_ONE_CONNECTION);
         network.require(server.node()::requiredLevel);
         network.listen(group, listen, server.node()::receive);
-        HttpServer served = HttpServer.start(fronts, http, httpTls, loop -> server.handler(loops.indexOf(loop)));
+        HttpServer served = HttpServer.start(fronts, http, httpTls, loop -> server.handler(loops.indexOf(loop)),
+ target -> config.connector() == null ? HttpServer.BODY_BYTES_MAX : CallbackRoute.bodyLimitWithConnector(target));
         var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
         server.node().meterProcessBy(() -> system.getProcessCpuTime() / 1000);
         warmUp(server.node());

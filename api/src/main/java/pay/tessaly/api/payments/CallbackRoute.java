@@ -1,5 +1,6 @@
 package pay.tessaly.api.payments;
 
+import pay.tessaly.http.HttpServer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -29,10 +30,19 @@ public record CallbackRoute(
         CallbackSecrets secrets, @Nullable Connector connector, Function<Reactor, Gateways> gateways) {
     private static final Response TAKEN = new Response(204, Headers.NONE, new byte[0]);
 
+    private static final String PATH = "/v1/gateway/events";
+
+    /** A provider's event has its whole object, and a dispute's evidence may have 150,000 characters. */
+    private static final int MAX_EVENT_BYTES = 512 * 1024;
+
+    public static int bodyLimitWithConnector(String target) {
+        return target.equals(PATH) ? MAX_EVENT_BYTES : HttpServer.BODY_BYTES_MAX;
+    }
+
     public Route route() {
         return new Route(
                 "POST",
-                "/v1/gateway/events",
+                PATH,
                 Route.Access.GATEWAY,
                 connector == null ? this::handle : exchange -> handleEvent(exchange, connector));
     }

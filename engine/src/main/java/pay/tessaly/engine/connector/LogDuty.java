@@ -1,5 +1,6 @@
 package pay.tessaly.engine.connector;
 
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import java.util.List;
@@ -22,7 +23,7 @@ import pay.tessaly.money.saga.Verdict;
 
 /**
  * Serves the {@link TransactionLog}, and decides when to read the provider. Providers ration reads, so it looks every second only while
- * money moves or someone waits. It then slows down to once in ten minutes. With the sweeps, that makes about 5,700 reads in an idle month.
+ * money moves or someone waits. It then slows down to once in ten minutes. With the sweeps, that makes about 6,000 reads in an idle month.
  */
 public final class LogDuty implements Duty {
     static final int MAX_READ_ROWS = 10_000;
@@ -45,13 +46,20 @@ public final class LogDuty implements Duty {
      * One of the later readers.
      *
      * @param lagS it finds the transactions that were at most this late
-     * @param idleStepS how much time it reads at once where nothing has happened
+     * @param idleStepS how much time it reads at once where nothing has happened, and at most elsewhere
      */
     private record Sweep(long lagS, long idleStepS) {}
 
-    /** The first is in time to keep a late transaction from opening a break. */
-    private static final List<Sweep> SWEEPS =
-            List.of(new Sweep(6, 3600), new Sweep(90, 7200), new Sweep(900, 10_800), new Sweep(90_000, 28_800));
+    /** The first is in time to keep a late transaction from opening a break. The last is nearly nine months behind. */
+    private static final List<Sweep> SWEEPS = List.of(
+            new Sweep(6, 3600),
+            new Sweep(90, 7200),
+            new Sweep(900, 10_800),
+            new Sweep(90_000, 28_800),
+            new Sweep(360_000, 28_800),
+            new Sweep(1_440_000, 28_800),
+            new Sweep(5_760_000, 28_800),
+            new Sweep(23_040_000, 28_800));
 
     /** Whatever is read again starts no later than this reader has got. So it finds all that were late by up to that sweep's lag. */
     private static final int REREADS_FROM = 2;
@@ -64,7 +72,8 @@ public final class LogDuty implements Duty {
     private final Leader leader;
     private final TransactionLog log;
     private final @Nullable ProviderLine line;
-    private List<LogReader> readers = List.of();
+    private final List<LogReader> readers = new ArrayList<>();
+    private @Nullable PageReads pages;
     private @Nullable Rechecks rechecks;
     private @Nullable OpeningCheck openingCheck;
     private String readAccount = "";
@@ -133,17 +142,22 @@ public final class LogDuty implements Duty {
         }
         if (!readAccount.equals(log.account())) {
             readAccount = log.account();
-            var pages = new PageReads(leader, loop::nowMs, line::list);
-            IntFunction<LogReader> maker =
-                    index -> new LogReader(index, leader, log, pages, () -> busyMs = loop.nowMs());
-            readers = IntStream.range(0, TransactionLog.READERS).mapToObj(maker).toList();
-            rechecks = new Rechecks(maker.apply(0));
+            pages = new PageReads(leader, loop::nowMs, line::list);
+            readers.clear();
+            rechecks = new Rechecks(reader(0));
             openingCheck = new OpeningCheck(loop, leader, log, line, pages, SWEEPS.getFirst().lagS * 1000);
+        }
+        while (readers.size() < log.readers()) {
+            readers.add(reader(readers.size()));
         }
         requireNonNull(openingCheck).tick();
         rewindIfAhead(line.secondAt(loop.nowMs()));
         readNewest(line);
         sweep(line);
+    }
+
+    private LogReader reader(int index) {
+        return new LogReader(index, leader, log, requireNonNull(pages), () -> busyMs = loop.nowMs());
     }
 
     /** The newest row was listed before the date went wrong, or has been read with all before it since. */
@@ -161,7 +175,7 @@ public final class LogDuty implements Duty {
             return;
         }
         readers.getFirst().rewind(toS);
-        for (int i = 0; i < SWEEPS.size(); i++) {
+        for (int i = 0; i < readers.size() - 1; i++) {
             readers.get(i + 1).rewind(Math.max(toS - SWEEPS.get(i).lagS, Math.min(toS, log.sinceS())));
         }
         busyMs = loop.nowMs();
@@ -183,12 +197,12 @@ public final class LogDuty implements Duty {
 
     private void sweep(ProviderLine provider) {
         boolean isBehind = readers.getFirst().askedUntilS() - log.readUntilS(0) > BEHIND_S;
-        for (int i = 0; i < SWEEPS.size() && !isBehind && leader.backlogMs() < YIELD_AT_BACKLOG_MS; i++) {
+        for (int i = 0; i < SWEEPS.size() && i + 1 < readers.size() && !isBehind && leader.backlogMs() < YIELD_AT_BACKLOG_MS; i++) {
             Sweep sweep = SWEEPS.get(i);
             LogReader reader = readers.get(i + 1);
             long toS = Math.min(provider.secondAt(loop.nowMs()) - sweep.lagS, log.readUntilS(0));
             boolean isQuiet = reader.askedUntilS() > provider.secondAt(busyMs) + 1;
-            if (toS - reader.askedUntilS() >= (isQuiet ? sweep.idleStepS : sweep.lagS / 3)) {
+            if (toS - reader.askedUntilS() >= (isQuiet ? sweep.idleStepS : Math.min(sweep.idleStepS, sweep.lagS / 3))) {
                 reader.read(reader.askedUntilS(), toS);
             }
         }

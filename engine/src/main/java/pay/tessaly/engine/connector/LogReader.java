@@ -1,5 +1,6 @@
 package pay.tessaly.engine.connector;
 
+import pay.tessaly.base.Evicted;
 import java.util.ArrayList;
 import java.util.List;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -137,10 +138,19 @@ final class LogReader {
         goOn();
     }
 
+    /** Its key may share its hash with an evicted record's. The log passes over what it has, so the window needn't wait for that one. */
+    private boolean mayBeNew(Transaction found) {
+        try {
+            return !log.has(found);
+        } catch (Evicted _) {
+            return true;
+        }
+    }
+
     /** Only the last command moves the reader's time, or the log would seem whole without the rest. */
     private void append(Window window) {
         List<Transaction> news = window.newestFirst.reversed().stream()
-                .filter(each -> !log.has(each))
+                .filter(this::mayBeNew)
                 .toList();
         int from = 0;
         do {

@@ -112,10 +112,11 @@ final class OpeningCheck {
     }
 
     private void compare(Map<String, Long> amounts, long toS, Connector.Page page) {
-        page.transactions().stream()
+        if (Evicted.interrupts(() -> page.transactions().stream()
                 .filter(each -> !log.has(OpeningBalance.markOf(each)))
-                .forEach(each -> each.rows().forEach(row -> takeOff(row, amounts)));
-        if (page.next().isEmpty()) {
+                .forEach(each -> each.rows().forEach(row -> takeOff(row, amounts))))) {
+            watchLater();
+        } else if (page.next().isEmpty()) {
             long sinceS = log.sinceS();
             List<Transaction> correction = List.of(OpeningBalance.transfers(ID, sinceS, amounts));
             leader.propose(new LogMessage.Append(account, 0, sinceS, sinceS, correction));

@@ -1,5 +1,6 @@
 package pay.tessaly.engine.connector;
 
+import pay.tessaly.base.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -27,7 +28,9 @@ import pay.tessaly.money.saga.Verdict;
  */
 public final class TransactionLog implements Part {
     /** The first reader finds nearly all transactions. Each of the others goes over the same times again, later, for those that were late. */
-    static final int READERS = 5;
+    private static final int READERS = 9;
+
+    private static final int READERS_BELOW_V0_8 = 5;
 
     private static final int RANKED_ROWS = 500;
 
@@ -63,6 +66,7 @@ public final class TransactionLog implements Part {
     private final TimeSeries pages;
 
     private final long[] readUntilS = new long[READERS];
+    private int readers = READERS_BELOW_V0_8;
     private String account = "";
     private long sinceS;
 
@@ -76,6 +80,10 @@ public final class TransactionLog implements Part {
 
     String account() {
         return account;
+    }
+
+    int readers() {
+        return readers;
     }
 
     long readUntilS(int reader) {
@@ -173,6 +181,14 @@ public final class TransactionLog implements Part {
     }
 
     @Override
+    public void upgrade(FeatureLevel level) {
+        if (level.atLeast(FeatureLevel.V0_8)) {
+            Arrays.fill(readUntilS, readers, READERS, readUntilS[readers - 1]);
+            readers = READERS;
+        }
+    }
+
+    @Override
     public PartTag tag() {
         return PartTag.TRANSACTIONS;
     }
@@ -185,7 +201,7 @@ public final class TransactionLog implements Part {
     @Override
     public void write(Encoder out) {
         pages.write(out.text(account).number(sinceS).number(dropped));
-        LongStream.of(readUntilS).forEach(out::number);
+        LongStream.of(readUntilS).limit(readers).forEach(out::number);
     }
 
     @Override
@@ -194,6 +210,6 @@ public final class TransactionLog implements Part {
         sinceS = section.number();
         dropped = section.number();
         pages.load(section);
-        Arrays.setAll(readUntilS, _ -> section.number());
+        Arrays.setAll(readUntilS, reader -> reader < readers ? section.number() : 0);
     }
 }

@@ -108,6 +108,16 @@ class LateRowsTest {
         assertBookedByTheVerdict();
     }
 
+    @Test
+    void butALaterSweepFindsThatOne() {
+        disputeListedAfterTheLastSweep(100);
+        world.machines().forEach(Machine::kill);
+        time.passMs(70 * 3_600_000L);
+        world.machines().forEach(Machine::start);
+        time.passMs(30_000);
+        assertThat(chargedBack()).isEqualTo(900);
+    }
+
     /** The nodes are down for most of that time, which spares the build from simulating it. */
     private void disputeListedAfterTheLastSweep(int newerRows) {
         world.gateway().rewriteAnswers(LateRowsTest::withoutDisputes);
