@@ -41,7 +41,9 @@ class StripeIT {
             run("destination set ann acct_ann");
             assertThat(run("payout create ann p1 --currency USD --amount 2250")).contains("paid");
             assertThat(run("reconcile")).contains("Reconciled.");
-            assertThat(node.send("POST", "/v1/gateway/events", '"' + "x".repeat(200_000) + '"').status()).isEqualTo(401);
+            assertThat(node.send("POST", "/v1/gateway/events", '"' + "x".repeat(200_000) + '"')
+                            .status())
+                    .isEqualTo(401);
             assertThat(node.get("/v1/accounts/platform:gateway_fees?currency=USD")
                             .json()
                             .path("debits")

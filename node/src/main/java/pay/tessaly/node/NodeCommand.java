@@ -1,6 +1,5 @@
 package pay.tessaly.node;
 
-import pay.tessaly.api.payments.CallbackRoute;
 import com.sun.management.OperatingSystemMXBean;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
@@ -20,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import pay.tessaly.api.console.SandboxRoutes;
+import pay.tessaly.api.payments.CallbackRoute;
 import pay.tessaly.cluster.Node;
 import pay.tessaly.cluster.host.Bursts;
 import pay.tessaly.cluster.host.Host;
@@ -146,8 +146,14 @@ public abstract class NodeCommand implements Callable<Integer> {
         network.shareConnections(roles.pairs(), () -> view.memberCount() >= MIN_NODES_FOR_ONE_CONNECTION);
         network.require(server.node()::requiredLevel);
         network.listen(group, listen, server.node()::receive);
-        HttpServer served = HttpServer.start(fronts, http, httpTls, loop -> server.handler(loops.indexOf(loop)),
- target -> config.connector() == null ? HttpServer.BODY_BYTES_MAX : CallbackRoute.bodyLimitWithConnector(target));
+        HttpServer served = HttpServer.start(
+                fronts,
+                http,
+                httpTls,
+                loop -> server.handler(loops.indexOf(loop)),
+                target -> config.connector() == null
+                        ? HttpServer.BODY_BYTES_MAX
+                        : CallbackRoute.bodyLimitWithConnector(target));
         var system = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
         server.node().meterProcessBy(() -> system.getProcessCpuTime() / 1000);
         warmUp(server.node());

@@ -1,8 +1,5 @@
 package pay.tessaly.api.backup;
 
-import pay.tessaly.money.checkout.Challenge;
-import pay.tessaly.money.checkout.Checkout;
-import pay.tessaly.cluster.placement.Shard;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -21,6 +18,7 @@ import pay.tessaly.api.Route;
 import pay.tessaly.api.payments.ResentPayments;
 import pay.tessaly.base.Fanout;
 import pay.tessaly.cluster.placement.Setting;
+import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.statemachine.Reactor;
 import pay.tessaly.engine.gateway.EveryGateway;
 import pay.tessaly.engine.gateway.GatewayEntry;
@@ -38,6 +36,8 @@ import pay.tessaly.engine.query.Query;
 import pay.tessaly.engine.recovery.PayoutGate;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;
+import pay.tessaly.money.checkout.Challenge;
+import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.Trace;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
@@ -198,7 +198,8 @@ public record LostHolds(GatewayLinks links, Function<Reactor, Gateways> gateways
     private static boolean hasAnother(Checkout checkout, String operation) {
         Challenge challenge = checkout.challenge();
         String own = challenge == null ? checkout.steps().authorization().operation() : challenge.operation();
-        return !own.equals(operation) && (challenge != null || !checkout.steps().authorization().isOpen());
+        return !own.equals(operation)
+                && (challenge != null || !checkout.steps().authorization().isOpen());
     }
 
     /** A second void does no harm, and a key may have stored an error, so each has a key of its own. */

@@ -1,6 +1,5 @@
 package pay.tessaly.api.payments;
 
-import pay.tessaly.http.HttpServer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +20,7 @@ import pay.tessaly.engine.json.MalformedJsonException;
 import pay.tessaly.engine.query.Callback;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.http.Headers;
+import pay.tessaly.http.HttpServer;
 import pay.tessaly.http.Response;
 import pay.tessaly.money.saga.GatewaySet;
 import pay.tessaly.money.saga.OperationRef;

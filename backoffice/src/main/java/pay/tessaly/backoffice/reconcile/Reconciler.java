@@ -1,6 +1,5 @@
 package pay.tessaly.backoffice.reconcile;
 
-import pay.tessaly.engine.recovery.Era;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -31,6 +30,7 @@ import pay.tessaly.engine.metrics.Metric;
 import pay.tessaly.engine.metrics.Readings;
 import pay.tessaly.engine.part.Duty;
 import pay.tessaly.engine.part.Sideline;
+import pay.tessaly.engine.recovery.Era;
 import pay.tessaly.engine.recovery.OldOperations;
 import pay.tessaly.engine.recovery.RecoveryStage;
 import pay.tessaly.engine.shard.ShardKinds;

@@ -1,11 +1,11 @@
 package pay.tessaly.backoffice.reconcile;
 
-import pay.tessaly.engine.gateway.GatewayOperation;
-import org.jspecify.annotations.Nullable;
 import java.util.Iterator;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.cluster.host.Loop;
+import pay.tessaly.engine.gateway.GatewayOperation;
 import pay.tessaly.engine.gateway.Settlements;
 
 /**

@@ -1,6 +1,5 @@
 package pay.tessaly.backoffice.reconcile;
 
-import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -13,6 +12,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Evicted;

@@ -1,12 +1,10 @@
 package pay.tessaly.engine.connector;
 
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Evicted;
@@ -197,7 +195,9 @@ public final class LogDuty implements Duty {
 
     private void sweep(ProviderLine provider) {
         boolean isBehind = readers.getFirst().askedUntilS() - log.readUntilS(0) > BEHIND_S;
-        for (int i = 0; i < SWEEPS.size() && i + 1 < readers.size() && !isBehind && leader.backlogMs() < YIELD_AT_BACKLOG_MS; i++) {
+        for (int i = 0;
+                i < SWEEPS.size() && i + 1 < readers.size() && !isBehind && leader.backlogMs() < YIELD_AT_BACKLOG_MS;
+                i++) {
             Sweep sweep = SWEEPS.get(i);
             LogReader reader = readers.get(i + 1);
             long toS = Math.min(provider.secondAt(loop.nowMs()) - sweep.lagS, log.readUntilS(0));

@@ -1,8 +1,8 @@
 package pay.tessaly.engine.connector;
 
-import pay.tessaly.base.Evicted;
 import java.util.ArrayList;
 import java.util.List;
+import pay.tessaly.base.Evicted;
 import pay.tessaly.cluster.statemachine.Leader;
 
 /**
@@ -149,9 +149,8 @@ final class LogReader {
 
     /** Only the last command moves the reader's time, or the log would seem whole without the rest. */
     private void append(Window window) {
-        List<Transaction> news = window.newestFirst.reversed().stream()
-                .filter(this::mayBeNew)
-                .toList();
+        List<Transaction> news =
+                window.newestFirst.reversed().stream().filter(this::mayBeNew).toList();
         int from = 0;
         do {
             int to = Math.min(news.size(), from + MAX_COMMAND_TRANSACTIONS);

@@ -1,6 +1,5 @@
 package pay.tessaly.engine.connector;
 
-import pay.tessaly.base.FeatureLevel;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -9,6 +8,7 @@ import java.util.stream.LongStream;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.Encoder;
+import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.base.ShardHistory;
 import pay.tessaly.money.part.Part;

@@ -1,6 +1,5 @@
 package pay.tessaly.engine.gateway;
 
-import pay.tessaly.money.checkout.RefundTerms;
 import java.time.DateTimeException;
 import java.time.Instant;
 import java.util.Comparator;
@@ -13,6 +12,7 @@ import pay.tessaly.engine.json.JsonValue;
 import pay.tessaly.money.checkout.Checkout;
 import pay.tessaly.money.checkout.HoldTerms;
 import pay.tessaly.money.checkout.Order;
+import pay.tessaly.money.checkout.RefundTerms;
 import pay.tessaly.money.checkout.Trace;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.GatewayNumber;

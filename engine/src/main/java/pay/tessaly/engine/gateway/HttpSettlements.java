@@ -1,12 +1,12 @@
 package pay.tessaly.engine.gateway;
 
-import org.jspecify.annotations.Nullable;
 import java.util.Iterator;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.MalformedException;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;

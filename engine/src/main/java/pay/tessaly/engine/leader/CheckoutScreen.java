@@ -60,7 +60,8 @@ final class CheckoutScreen extends SagaScreen<CheckoutCommand> {
                 || !(orchestrator.find(asked.id()) instanceof Checkout checkout)) {
             return null;
         }
-        LongPredicate canCapture = sum -> gateways.canCapture(sum, checkout.order().currency());
+        LongPredicate canCapture =
+                sum -> gateways.canCapture(sum, checkout.order().currency());
         return PerLeg.isUnchargeable(checkout, asked.seller(), asked.terms(), canCapture)
                 ? Answer.ok(Verdict.NOT_CHARGEABLE::writeReply)
                 : null;

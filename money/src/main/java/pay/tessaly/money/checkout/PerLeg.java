@@ -1,11 +1,11 @@
 package pay.tessaly.money.checkout;
 
-import java.util.stream.LongStream;
-import java.util.function.LongPredicate;
 import static pay.tessaly.money.checkout.CheckoutSteps.NO_LEG;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.base.Decoder;

@@ -1,7 +1,7 @@
 package pay.tessaly.money.checkout;
 
-import java.util.OptionalLong;
 import java.util.Arrays;
+import java.util.OptionalLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;

@@ -28,7 +28,9 @@ record OperationJson(Book book) {
     Response read(Operation operation, long listedUpToUs) {
         return new Response(200, Headers.JSON, object(json -> {
             fields(json, operation, book.status(operation));
-            json.writeStringProperty("created_at", Instant.ofEpochMilli(operation.createdUs() / 1000).toString());
+            json.writeStringProperty(
+                    "created_at",
+                    Instant.ofEpochMilli(operation.createdUs() / 1000).toString());
             if (operation.type() == OperationType.AUTHORIZATION) {
                 array(
                         json,

@@ -31,7 +31,12 @@ class LostPendingRefundTest {
         assertThat(checksThatFail(true, false)).doesNotContain("rollback");
 
         shop.sell("next", "b");
-        assertThat(shop.world.client().get("/v1/reconciliation").path("open_breaks").asInt()).isEqualTo(6);
+        assertThat(shop.world
+                        .client()
+                        .get("/v1/reconciliation")
+                        .path("open_breaks")
+                        .asInt())
+                .isEqualTo(6);
     }
 
     private List<String> checksThatFail(boolean isSaleInBackup, boolean isListed) {

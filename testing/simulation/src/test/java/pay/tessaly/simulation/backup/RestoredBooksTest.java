@@ -1,15 +1,15 @@
 package pay.tessaly.simulation.backup;
 
-import pay.tessaly.simulation.world.Machine;
-import java.net.URI;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.gatewaysimulator.model.Weather;
+import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Reply;
 import pay.tessaly.simulation.world.Violation;
 
@@ -278,14 +278,16 @@ class RestoredBooksTest {
         shop.restoreAndPromote();
         shop.steps.resume("{}");
         shop.world.client().claimAllAreNew();
-        String page = URI.create(require(order).body().at("/action/url").asString()).getPath();
+        String page =
+                URI.create(require(order).body().at("/action/url").asString()).getPath();
         require("DELETE /v1/restore");
 
         assertThat(listedHolds()).hasSize(2);
         listedHolds().forEach(each -> require("POST /v1/restore/holds {'references':['%s']}".formatted(each)));
         assertThat(listedHolds()).hasSize(1);
         shop.world.gateway().control("POST", page + "/pass", "");
-        assertThat(require("POST /v1/checkouts/lost/resume?wait=9").text("status")).isEqualTo("completed");
+        assertThat(require("POST /v1/checkouts/lost/resume?wait=9").text("status"))
+                .isEqualTo("completed");
     }
 
     private List<String> holds() {
