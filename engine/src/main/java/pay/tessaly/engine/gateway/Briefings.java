@@ -208,7 +208,10 @@ public final class Briefings {
                     ? new Briefing.Note(call.ref(), Briefing.Copies.NONE, null, 0)
                     : null;
         }
-        return safety.note(call.ref(), call.isSending(), dispatcher.loop().nowMs());
+        boolean isWordSaved =
+                safety.isFailedByOperator() && dispatcher.longProofs().hasWord(call.ref());
+        return safety.note(
+                call.ref(), call.isSending(), isWordSaved, dispatcher.loop().nowMs());
     }
 
     /** Takes an answer to a call that is over. */

@@ -213,13 +213,15 @@ final class CallSafety {
     }
 
     /**
-     * What the next leader can go on from, or null. A proof that has met a search that is behind isn't passed on. The wait after an
-     * operator's word is passed on only for a call that could pay twice, since a leader that lacks the word makes no proof of that one.
+     * What the next leader can go on from, or null. A proof that has met a search that is behind isn't passed on. A leader that
+     * lacks an operator's word would take the wait after it for a proof, unless the call could pay twice. So any other call's wait is
+     * passed on only once the word is saved.
      */
-    Briefing.@Nullable Note note(OperationRef ref, boolean copyUnderWay, long nowMs) {
+    Briefing.@Nullable Note note(OperationRef ref, boolean copyUnderWay, boolean isWordSaved, long nowMs) {
         boolean neverSent = use.onlyLostClusterMayHaveSent();
         Copies copies = neverSent || state instanceof RuledOut ? Copies.NONE_OF_OURS : Copies.MAY_HAVE_RUN;
-        if (provableAtMs() != NEVER && (isFailedByOperator() ? bounds.canPayTwice() : doubt != Doubt.SEARCH_BEHIND)) {
+        if (provableAtMs() != NEVER
+                && (isFailedByOperator() ? isWordSaved || bounds.canPayTwice() : doubt != Doubt.SEARCH_BEHIND)) {
             return new Briefing.Note(ref, copies, ending(), proofLeftMs(nowMs));
         }
         if (!mayHaveRun() && !copyUnderWay) {
@@ -231,9 +233,7 @@ final class CallSafety {
     /** See {@link Briefing}. The proof leaves this leader the time to get a canary. */
     void adopt(Briefing.Note note, long nowMs) {
         Outcome.Result ending = note.ending();
-        if ((use.hasSentCopy() && !note.copies().rulesOutAll())
-                || (isFailedByOperator() && !bounds.canPayTwice())
-                || (state instanceof GivenUp && ending() != ending)) {
+        if ((use.hasSentCopy() && !note.copies().rulesOutAll()) || (state instanceof GivenUp && ending() != ending)) {
             return;
         }
         use.hear(note.copies(), nowMs);

@@ -103,9 +103,12 @@ record LongProofs(
 
     /** Whether an operator's word on the call has yet to be committed, in a shard that can keep one. */
     boolean lacksWord(OperationRef ref) {
+        return level.get().atLeast(SpoiledKeys.Cause.OPERATOR.since()) && !hasWord(ref);
+    }
+
+    boolean hasWord(OperationRef ref) {
         SpoiledKeys.Wait saved = spoiled.find(ref, loop.wallMs());
-        return level.get().atLeast(SpoiledKeys.Cause.OPERATOR.since())
-                && (saved == null || saved.cause() != SpoiledKeys.Cause.OPERATOR);
+        return saved != null && saved.cause() == SpoiledKeys.Cause.OPERATOR;
     }
 
     /** Goes on with an earlier leader's proof, if it saved one. No such leader sends after {@code stoppedMs}. */

@@ -218,7 +218,7 @@ class CallSafetyTest {
         CallSafety first = firstSentAtZero(BOUNDED, Kind.PAYOUT);
         first.onSent(NO_ANSWER, 0);
         first.failByOperator();
-        Briefing.Note note = first.note(new OperationRef(Kind.PAYOUT, "seller", "p", 1), false, 20_000);
+        Briefing.Note note = first.note(new OperationRef(Kind.PAYOUT, "seller", "p", 1), false, false, 20_000);
 
         for (boolean hasWord : new boolean[] {true, false}) {
             var use = new KeyUse(CallSafety.Origin.EARLIER_LEADER, 0, 20_000);
