@@ -104,12 +104,17 @@ public final class FileDisk implements Disk {
         if (lock == null) {
             return new OpenFile(path, io(() -> FileChannel.open(path, StandardOpenOption.READ)));
         }
-        FileChannel channel = whenRoom(() -> {
+        File file = openForWriting(path);
+        syncFolder(folderOf(path));
+        return file;
+    }
+
+    /** A new file's name isn't durable yet. */
+    private File openForWriting(Path path) {
+        return new OpenFile(path, whenRoom(() -> {
             makeFolders(folderOf(path));
             return FileChannel.open(path, FOR_WRITING, OwnerOnly.FILE);
-        });
-        syncFolder(folderOf(path));
-        return new OpenFile(path, channel);
+        }));
     }
 
     @Override
@@ -138,10 +143,13 @@ public final class FileDisk implements Disk {
 
     @Override
     public void replace(String name, Pieces content) {
-        File draft = open(name + ".new");
-        draft.truncate(0);
-        content.forEachStretch(draft::write);
-        draft.sync();
+        File draft = openForWriting(root.resolve(name + ".new"));
+        // An empty file has only its name, which the renaming makes durable.
+        if (draft.size() > 0 || content.size() > 0) {
+            draft.truncate(0);
+            content.forEachStretch(draft::write);
+            draft.sync();
+        }
         draft.close();
         rename(name + ".new", name);
     }
