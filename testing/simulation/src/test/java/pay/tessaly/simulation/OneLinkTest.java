@@ -113,7 +113,7 @@ class OneLinkTest {
     @ValueSource(ints = {10, 15, 40})
     void losingTwoZonesOfFiveIsolatesNobody(int nodes) {
         // Among forty nodes, nested syncs would make some disk look slow, and its node unready.
-        time.keepSyncsApart();
+        time.timeSyncsExactly();
         World zoned = new World(
                 time,
                 Shape.small(time).withNodes(nodes, 5).withShards(nodes / 2, 2).withReplicas(5, 5));

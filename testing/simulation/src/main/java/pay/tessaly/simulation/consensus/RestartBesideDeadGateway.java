@@ -31,7 +31,7 @@ public final class RestartBesideDeadGateway implements Scenario {
     public RestartBesideDeadGateway(World world) {
         this.world = world;
         time = world.time();
-        time.keepSyncsApart();
+        time.timeSyncsExactly();
         down = time.any(List.of(1, 2));
         up = 3 - down;
     }

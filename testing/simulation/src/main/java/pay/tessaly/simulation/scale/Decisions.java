@@ -64,7 +64,7 @@ public final class Decisions implements Scenario {
 
     private Decisions(World world, List<Absence> absences) {
         this.world = world;
-        world.time().keepSyncsApart();
+        world.time().timeSyncsExactly();
         time = world.time();
         leaked = ScopedKey.create(world, "leaked");
         kept = ScopedKey.create(world, "kept");

@@ -36,7 +36,7 @@ public final class UnfitNodes implements Scenario {
 
     public UnfitNodes(World world) {
         this.world = world;
-        world.time().keepSyncsApart();
+        world.time().timeSyncsExactly();
         time = world.time();
         victim =
                 world.machine(time.any(world.placement().orElseThrow().shards()).node(0));

@@ -39,7 +39,7 @@ public final class Large {
                 _ -> new Shape(nodes, ZONES, 1, 0, 0, 1 << 20, 86_400_000, 15_000),
                 Large::scenarios,
                 FeatureLevel.LATEST,
-                world -> world.time().keepSyncsApart());
+                world -> world.time().timeSyncsExactly());
     }
 
     private static List<Scenario> scenarios(World world) {

@@ -111,6 +111,13 @@ public final class MemoryDisk implements Disk {
         return file != null && file.isDamaged();
     }
 
+    /** What {@code du} says of a folder: its files, without their holes. */
+    public long allocatedBytes(String folder) {
+        return files.subMap(folder + '/', folder + '0').values().stream()
+                .mapToLong(MemoryFile::allocatedBytes)
+                .sum();
+    }
+
     /** A snapshot of the volume. */
     public MemoryDisk copy() {
         MemoryDisk copy = new MemoryDisk(time);
@@ -189,7 +196,16 @@ public final class MemoryDisk implements Disk {
         if (!files.containsKey(name)) {
             identities.put(name, ++lastIdentity);
         }
-        return new OpenFile(files.computeIfAbsent(name, _ -> new MemoryFile()));
+        File file = new OpenFile(files.computeIfAbsent(name, _ -> new MemoryFile()));
+        syncFolder();
+        return file;
+    }
+
+    /** Where syncs nest, these would only add to the others' error. */
+    private void syncFolder() {
+        if (time.ownStacks != null) {
+            waitForDevice();
+        }
     }
 
     @Override
@@ -255,8 +271,10 @@ public final class MemoryDisk implements Disk {
     public void delete(String name) {
         list(name).forEach(child -> delete(name + '/' + child));
         step();
-        files.remove(name);
         identities.remove(name);
+        if (files.remove(name) != null) {
+            syncFolder();
+        }
     }
 
     @Override

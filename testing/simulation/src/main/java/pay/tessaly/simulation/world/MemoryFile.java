@@ -53,6 +53,10 @@ final class MemoryFile {
         return live.size;
     }
 
+    int allocatedBytes() {
+        return live.size - holes.get(0, live.size).cardinality();
+    }
+
     byte[] read(long position, int length) {
         return Arrays.copyOfRange(
                 live.bytes, (int) Math.min(position, live.size), (int) Math.min(position + length, live.size));

@@ -25,6 +25,9 @@ final class NodeProcess {
     /** A real node logs a turn of this length. */
     private static final long LONGEST_TASK_US = 100_000;
 
+    /** A blocked thread without a stack of its own keeps its frames on the one real stack. */
+    private static final int MOST_NESTED_THREADS = 6;
+
     private final Timeline time;
     private final String name;
     private final List<Strand> strands = new ArrayList<>();
@@ -100,17 +103,24 @@ final class NodeProcess {
 
     /** Called inside a disk operation: the rest of the world goes on meanwhile. */
     void block(long durationUs) {
-        block(durationUs, time.mostBlockedThreads);
+        block(durationUs, MOST_NESTED_THREADS);
     }
 
     /** For a device that has booked this time. A thread that went on at once could book more, as no real one can. */
     void blockForDevice(long durationUs) {
-        block(durationUs, durationUs > 0 ? Integer.MAX_VALUE : time.mostBlockedThreads);
+        block(durationUs, durationUs > 0 ? Integer.MAX_VALUE : MOST_NESTED_THREADS);
     }
 
     private void block(long durationUs, int mostBlocked) {
         Strand blocked = running;
-        if (blocked != null && blocked.mayBlock && time.blockedThreads < mostBlocked) {
+        OwnStack stack = blocked == null ? null : blocked.stack;
+        if (stack != null) {
+            running = null;
+            time.afterUs(durationUs, stack::goOn);
+            stack.stop();
+            running = blocked;
+            time.actor = name;
+        } else if (blocked != null && blocked.mayBlock && time.blockedThreads < mostBlocked) {
             time.blockedThreads++;
             running = null;
             time.passUs(durationUs);
@@ -176,6 +186,7 @@ final class NodeProcess {
         private final Runnable turn = this::turn;
         private final List<Runnable> overdue = new ArrayList<>();
         private final boolean timersFirst = time.chance(0.5);
+        private @Nullable OwnStack stack;
         private boolean due;
         private int stalls;
         private long busyUntilUs;
@@ -250,6 +261,16 @@ final class NodeProcess {
 
         private void turn() {
             due = true;
+            Executor threads = time.ownStacks;
+            if (mayBlock && threads != null) {
+                stack = new OwnStack();
+                stack.start(threads, () -> NodeLogs.during(time, this::runTasks));
+            } else {
+                runTasks();
+            }
+        }
+
+        private void runTasks() {
             for (int left = mayBlock ? 1 : TASKS_PER_TURN;
                     left > 0 && !tasks.isEmpty() && mayRun() && busyUntilUs <= time.nowUs();
                     left--) {

@@ -5,6 +5,8 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -38,8 +40,9 @@ public final class Timeline {
     /** How many simulated threads are in the middle of a blocking call. */
     int blockedThreads;
 
-    /** A blocked thread keeps its frames on the one real stack. */
-    int mostBlockedThreads = 6;
+    /** Null while all simulated threads share the one real stack. */
+    @Nullable
+    Executor ownStacks;
 
     public Timeline(long seed, @Nullable Consumer<String> trace) {
         this.seed = seed;
@@ -48,11 +51,11 @@ public final class Timeline {
     }
 
     /**
-     * A blocked thread goes on only after all that blocked later, on any machine, so their syncs would lengthen its own. For a
-     * scenario that judges the checks of disks, a sync that starts during another takes no time.
+     * On one stack, a blocked thread goes on only after all that blocked later, on any machine, so their syncs lengthen its own. From now
+     * on each has its own stack, and every sync takes just its time. That costs CPU, so it is for scenarios that judge the checks of disks.
      */
-    public void keepSyncsApart() {
-        mostBlockedThreads = 1;
+    public void timeSyncsExactly() {
+        ownStacks = Executors.newVirtualThreadPerTaskExecutor();
     }
 
     public long nowUs() {
