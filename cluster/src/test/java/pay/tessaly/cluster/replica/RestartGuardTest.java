@@ -282,4 +282,20 @@ class RestartGuardTest {
         hear(1, 1, 5, false);
         assertThat(List.of(guard.isHalted(), guard.mayStart())).containsExactly(halts, !halts);
     }
+
+    /** The archive has every commit, but not the votes of a peer that has returned. */
+    @ParameterizedTest
+    @CsvSource({"5,7,false", "7,5,true"})
+    void onlyTheFurthestLogCanSayThatAPeerIsOut(long saysOutAt, long othersAt, boolean starts) {
+        log = Logs.of(new FileDisk(folder), 7);
+        log.markFilled(5);
+        guard = new RestartGuard(log, NONCE, 5, 5, new Alone());
+        setting = new Setting(true, false, Move.NONE, Archive.SYNCHRONOUS, Set.of());
+        var mark = QuorumMark.ALL_IN.with(new QuorumMark.Absence(QuorumMark.Stage.OUT, 4, 1, at(1)));
+        hear(1, 1, othersAt, false);
+        hear(3, 1, othersAt, false);
+        guard.onReport(2, new Report(NONCE, 1, at(saysOutAt), false, STARTING, mark), setting);
+
+        assertThat(guard.mayStart()).isEqualTo(starts);
+    }
 }

@@ -119,6 +119,8 @@ class KeyIndexTest {
         stored.index().copies().accept(run, 0, peers.length);
         stored.index().adoptCopies(cut);
         checkpointed = cut;
+        forgetRecentKeys();
+        assertThat(history.find("k1")).as("at once").extracting(Item::position).isEqualTo(onlyOneBefore);
         restart();
 
         assertThat(history.find("k0")).extracting(Item::position).isEqualTo(earlier);

@@ -32,7 +32,7 @@ class FrozenHeirTest {
         Timeline time = new Timeline(seed, null);
         World world = new World(time, new Shape(3, 0, 1, 1, 1, 1 << 20, 86_400_000, 0));
         world.found();
-        time.passUntil(world::areLeadersInPlace, 30_000);
+        world.awaitLeadersInPlace();
         time.passMs(2000);
         Shard shard = world.placement().orElseThrow().shard(1);
         Machine leader = world.machine(shard.node(shard.preferred()));

@@ -15,6 +15,7 @@ import pay.tessaly.simulation.world.World;
 class LongRepairTest {
     private static final String SALE = "/v1/checkouts/sale";
     private static final String HISTORY = "shards/1/history";
+    private static final String INDEX = "shards/1/index";
 
     /** More than the consensus library keeps in memory. */
     private static final int COMMITS = 4000;
@@ -68,6 +69,30 @@ class LongRepairTest {
 
         time.passMs(60_000);
 
+        assertThat(world.machines()).noneMatch(machine -> machine.disk().isDamaged(HISTORY));
+    }
+
+    /** With no index, none can load before it has read all of its history. */
+    @Test
+    void replicasThatAllWaitForARepairGiveEachOtherWhatTheyLack() {
+        world.found();
+        for (int sale = 0; sale < 20; sale++) {
+            world.client().await("PUT", SALE + sale + "?wait=9", Probe.CHECKOUT);
+        }
+        restartAgainAndAgain(world.machines());
+        world.machines().forEach(Machine::kill);
+
+        long place = ShardFiles.START;
+        for (Machine machine : world.machines()) {
+            machine.disk().list(INDEX).forEach(run -> machine.disk().lose(INDEX + '/' + run));
+            place += machine.disk().size(HISTORY) / 4;
+            assertThat(machine.disk().damage(HISTORY, place, new byte[8])).isTrue();
+        }
+        world.machines().forEach(Machine::start);
+
+        assertThat(time.passUntil(world::isReady, 30_000))
+                .as("ready: %s", world)
+                .isTrue();
         assertThat(world.machines()).noneMatch(machine -> machine.disk().isDamaged(HISTORY));
     }
 

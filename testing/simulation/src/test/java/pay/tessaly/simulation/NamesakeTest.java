@@ -27,7 +27,7 @@ class NamesakeTest {
     @Test
     void theReplacementOfALiveNodeIsReportedAndStopsOnceTheLinkHeals() {
         world.found();
-        time.passUntil(world::areLeadersInPlace, 30_000);
+        world.awaitLeadersInPlace();
         Machine old = world.machines().stream()
                 .filter(each -> each.leads(Shard.DIRECTORY_ID))
                 .findFirst()
@@ -111,7 +111,7 @@ class NamesakeTest {
     void reachingTheArchivesEndLetsNoCloneSkipASilentPeer() {
         world.found();
         Enabling.atOnce(world);
-        time.passUntil(world::areLeadersInPlace, 30_000);
+        world.awaitLeadersInPlace();
         time.passMs(10_000);
         Shard shard = world.placement().orElseThrow().shard(1);
         List<Machine> inOrder = world.succession(shard);

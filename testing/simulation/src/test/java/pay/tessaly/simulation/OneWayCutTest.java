@@ -31,7 +31,7 @@ class OneWayCutTest {
         world.wires().setDistance((_, _) -> distanceMs);
         world.found();
         world.gateway().setWeather(Weather.INSTANT);
-        time.passUntil(world::areLeadersInPlace, 30_000);
+        world.awaitLeadersInPlace();
         Machine victim = world.machines().stream()
                 .filter(each -> each.leads(1))
                 .findFirst()

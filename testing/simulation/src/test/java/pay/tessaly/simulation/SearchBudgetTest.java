@@ -28,7 +28,7 @@ class SearchBudgetTest {
         Timeline time = new Timeline(1, null);
         World world = new World(time, new Shape(3, 0, 1, 1, 1, 1 << 20, 86_400_000, 0));
         world.found();
-        time.passUntil(world::areLeadersInPlace, 30_000);
+        world.awaitLeadersInPlace();
         world.client().await("PUT", "/v1/checkouts/c?wait=30", """
                 {"shopper": "u", "currency": "USD", "payment_method": "tok_visa", "legs": [{"seller": "s", "amount": 500}]}""");
         Machine asked = world.anyMachine();

@@ -21,7 +21,7 @@ class SlowNodeTest {
     @BeforeEach
     void found() {
         world.found();
-        time.passUntil(world::areLeadersInPlace, 30_000);
+        world.awaitLeadersInPlace();
         time.passMs(3000);
     }
 

@@ -79,7 +79,7 @@ class StateCopiesTest {
     void aFollowerThatHasJustRestartedFromACopyNamesNoSilentLeader() {
         World small = new World(time, world.shape().withShards(1, 1).withLogSegmentBytes(200));
         small.found();
-        time.passUntil(small::areLeadersInPlace, 30_000);
+        small.awaitLeadersInPlace();
         Shard shard = small.placement().orElseThrow().shard(1);
         Machine leader = small.machine(shard.node(shard.preferred()));
         Machine behind = small.succession(shard).get(1);

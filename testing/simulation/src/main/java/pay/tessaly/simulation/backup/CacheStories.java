@@ -32,7 +32,8 @@ public final class CacheStories implements Scenario {
             CacheStories::allIndexesAreLost,
             CacheStories::indexIsLostAmidRefunds,
             CacheStories::secondBackupFetchesNothing,
-            CacheStories::outlinesLetEndedHoldsGo);
+            CacheStories::outlinesLetEndedHoldsGo,
+            CacheStories::oldCopyStaysWhileAnyReplicaIsShort);
 
     public static final int COUNT = STORIES.size();
 
@@ -68,17 +69,24 @@ public final class CacheStories implements Scenario {
     private void nodesStayWithinTheirBudget() {
         orders.sellNew(500);
         long sealedBefore = bytesIn(world.anyMachine(), "segments");
-        long budget = world.anyMachine().node().diskBudget().usedBytes() + sealedBefore / 2;
+        long budget = bytesOf(world.anyMachine()) + sealedBefore / 2;
         archive.keepLocal(budget);
         orders.sellNew(700);
         orders.awaitEviction();
         time.passMs(30_000);
         for (Machine machine : world.machines()) {
             long all = bytesOf(machine);
-            Violation.unless(all <= budget, "%s keeps %d bytes of %d", machine, all, budget);
             long sealed = bytesIn(machine, "segments");
+            long lasting = logBytesOf(machine) + sealed + bytesIn(machine, "outlines") + bytesIn(machine, "index");
+            // Checkpoints and unsealed history can't be evicted, and a node doesn't count its files' headers.
+            Violation.unless(
+                    lasting <= budget && (sealed == 0 || all <= budget * 101 / 100),
+                    "%s keeps %d bytes of %d",
+                    machine,
+                    all,
+                    budget);
             // The log's spare segments vary from node to node, and may leave one less room than that.
-            long room = budget - (machine.node().diskBudget().usedBytes() - sealed);
+            long room = budget - (all - sealed);
             Violation.unless(
                     sealed > sealedBefore / 8 || room <= sealedBefore / 8,
                     "%s keeps only %d bytes of segments, with room for %d",
@@ -97,10 +105,13 @@ public final class CacheStories implements Scenario {
         Violation.unless(new RestoreSteps(world).verify().equals("passed"), "the books don't pass");
     }
 
-    /** Without what is unsealed, and the checkpoints. */
+    /** Measured on its disk, and not by its own count. */
     private long bytesOf(Machine machine) {
-        long log = (long) machine.disk().list("log").size() * world.shape().logSegmentBytes();
-        return log + bytesIn(machine, "segments") + bytesIn(machine, "outlines") + bytesIn(machine, "index");
+        return logBytesOf(machine) + machine.disk().allocatedBytes("shards");
+    }
+
+    private long logBytesOf(Machine machine) {
+        return (long) machine.disk().list("log").size() * world.shape().logSegmentBytes();
     }
 
     private long bytesIn(Machine machine, String folder) {
@@ -266,6 +277,33 @@ public final class CacheStories implements Scenario {
         archive.keepNothingLocal();
         orders.awaitEviction();
         time.passMs(30_000);
+    }
+
+    /** Its node was down during the move, and may be back with the last copy of a segment. */
+    private void oldCopyStaysWhileAnyReplicaIsShort() {
+        outlineAll();
+        Machine old = world.machine("n0");
+        Machine added = world.addMachine();
+        added.start();
+        time.passMs(3000);
+        old.kill();
+        client.await("PUT", "/v1/cluster/nodes/n0/drain", "");
+        orders.await(
+                () -> world.placement().orElseThrow().shards().stream().noneMatch(shard -> shard.involves(old.name())),
+                "the moves to end");
+
+        Runnable mendStore = store.hangRanges();
+        Runnable letCopy = Censor.withholdAnswersWith(world, "SEGMENT");
+        added.wipe();
+        added.start();
+        awaitState(added, ReplicaStatus.State.SHORT);
+        old.start();
+        time.passMs(30_000);
+        Violation.unless(filesOf(old, CHECKOUTS, "segments").findAny().isPresent(), "the old copy went too early");
+
+        letCopy.run();
+        orders.await(() -> filesOf(old, CHECKOUTS, "segments").findAny().isEmpty(), "the old copy to go");
+        mendStore.run();
     }
 
     /** Within a roomy budget the last two log segments' worth of history stay unsealed, so it must be longer than that. */

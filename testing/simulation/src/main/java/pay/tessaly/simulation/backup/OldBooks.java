@@ -29,6 +29,7 @@ public final class OldBooks implements Scenario {
     /** Long enough for the eviction to come first. */
     private static final int PENDING_S = 150;
 
+    private static final long RELEASED_WITHIN_MS = 5000;
     private static final long PATIENCE_MS = 120_000;
 
     /** Longer than a replica keeps what it has fetched. */
@@ -54,6 +55,7 @@ public final class OldBooks implements Scenario {
     private final Client client;
     private final Enabling archive;
     private int newOrders;
+    private long dueMs;
 
     public OldBooks(World world) {
         this.world = world;
@@ -93,6 +95,7 @@ public final class OldBooks implements Scenario {
         require(client.await("PUT", "/v1/sellers/risky/settings", reserve));
         sell("reserved", "risky", "");
         sell("timed", "patient", payableIn(PENDING_S));
+        dueMs = time.nowMs() + PENDING_S * 1000L;
         sell("called", "patient", ON_RELEASE);
         sell("old-pending", "old", ON_RELEASE);
         // A hold's record stays on its own shard for a week, so its refund will need only the ledger.
@@ -126,8 +129,9 @@ public final class OldBooks implements Scenario {
         Promotion.expect(client.await("POST", leg("called", "patient") + "/release", ""), "status", "released");
         String refund = "{\"seller\": \"returned\", \"amount\": 300}";
         Promotion.expect(client.await("PUT", "/v1/checkouts/refunded/refunds/r?wait=5", refund), "status", "succeeded");
-        await(() -> balance("patient", "payable") == 2000, "a timed release without the store");
-        await(() -> balance("risky", "payable") == 1000, "a reserve's release without the store");
+        time.passMs(Math.max(0, dueMs - time.nowMs()) + RELEASED_WITHIN_MS);
+        Violation.unless(balance("patient", "payable") == 2000, "a timed release waits for the store");
+        Violation.unless(balance("risky", "payable") == 1000, "a reserve's release waits for the store");
         String payout = "{\"currency\": \"USD\", \"amount\": 2000}";
         Promotion.expect(client.await("PUT", "/v1/sellers/patient/payouts/p?wait=5", payout), "status", "paid");
         require(client.await("GET", "/v1/ledger-summary?from=1970-01-01&to=2200-01-01", ""));

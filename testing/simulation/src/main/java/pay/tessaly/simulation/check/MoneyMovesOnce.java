@@ -165,6 +165,10 @@ public final class MoneyMovesOnce {
                 OperationType.AUTHORIZATION,
                 "",
                 legs.stream().mapToLong(Resource.Leg::amount).sum());
+        String release = line(OperationType.VOID, "", 0);
+        // An order's one capture leaves nothing held, and Stripe can't cancel such an intent.
+        boolean isSpent =
+                legs.getFirst().seller().isEmpty() && found.contains(line(OperationType.CAPTURE, legs.getFirst()));
         return switch (resource.outcome()) {
             case "completed" ->
                 Stream.concat(Stream.of(hold), legs.stream().map(leg -> line(OperationType.CAPTURE, leg)));
@@ -172,7 +176,7 @@ public final class MoneyMovesOnce {
                 !found.contains(hold)
                         ? Stream.empty()
                         : Stream.concat(
-                                Stream.of(hold, line(OperationType.VOID, "", 0)),
+                                isSpent && !found.contains(release) ? Stream.of(hold) : Stream.of(hold, release),
                                 legs.stream()
                                         .filter(leg -> found.contains(line(OperationType.CAPTURE, leg)))
                                         .flatMap(leg -> disturbed.contains(leg.seller())

@@ -53,7 +53,7 @@ public final class FailingRelay implements Scenario {
 
     /** For a cluster whose ledger shards are so few that a call to one passes only its own cell's relay. */
     public static FailingRelay beforeHubs(World world, Failure failure) {
-        world.time().passUntil(world::areLeadersInPlace, 30_000);
+        world.awaitLeadersInPlace();
         return new FailingRelay(world, failure, TO_LAST_RELAY, HubCensus.ledgerLeaders(world)::contains);
     }
 

@@ -30,7 +30,7 @@ public final class HubCensus implements Scenario {
     public HubCensus(World world) {
         Timeline time = world.time();
         world.wires().keepOrder();
-        time.passUntil(world::areLeadersInPlace, 30_000);
+        world.awaitLeadersInPlace();
         Set<Machine> hubs = ledgerLeaders(world);
         world.machines().forEach(_ -> time.repeat(GAP_MS, () -> selling, () -> checkOut(world)));
         time.passMs(1000);

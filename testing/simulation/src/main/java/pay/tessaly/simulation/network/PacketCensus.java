@@ -54,7 +54,7 @@ public final class PacketCensus implements Scenario {
         world.wires().keepOrder();
         world.machines().forEach(machine -> machine.disk().setSyncUs(SYNC_US));
         // A hand-over costs the gateway calls that are under way a retry.
-        time.passUntil(world::areLeadersInPlace, 30_000);
+        world.awaitLeadersInPlace();
         time.passMs(1000);
         world.gateway().setWeather(Weather.parse("{\"latency_ms\": {\"p50\": 100, \"p99\": 100}}"));
         world.machines().forEach(_ -> time.repeat(1000 / checkoutsANodePerS, () -> selling, this::checkOut));

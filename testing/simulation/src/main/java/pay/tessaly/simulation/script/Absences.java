@@ -176,6 +176,7 @@ public final class Absences implements Scenario {
     /** The machine starts on its old disk and hears one peer only. */
     private void rollBack(Machine machine, MemoryDisk oldDisk, Machine onlyPeer) {
         stage.letThroughAfterAClaim(machine, world.machines(), message -> message.isBetween(machine, onlyPeer));
+        stage.hideOldDisks();
         machine.replaceDisk(oldDisk);
         machine.start();
         stage.passMs(2 * ELECTION_MS);

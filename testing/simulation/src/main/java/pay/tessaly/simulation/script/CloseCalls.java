@@ -47,6 +47,7 @@ public final class CloseCalls implements Scenario {
                 this::leaseKnownOnlyToAVoter,
                 this::leaveAfterAnEarlyElection,
                 this::lateHandOver,
+                this::unheardHeir,
                 this::lateAnswers);
         stage.settle();
         world.time().any(scripts).run();
@@ -196,6 +197,20 @@ public final class CloseCalls implements Scenario {
 
         release.run();
         world.time().count("late hand-overs", 1);
+    }
+
+    /** A leader hands over, and hears nothing more. Its heir outwaits no lease, so it must have ended its own. */
+    private void unheardHeir() {
+        Machine heir = stage.leader();
+        stage.letThrough(message -> !message.involves(heir));
+        stage.passMs(ELECTION_MS);
+        Machine leader = stage.leader();
+        stage.letThrough(_ -> true);
+        stage.next(message -> message.is(PeerMessage.Kind.TAKE_OVER, leader, heir));
+
+        stage.letThrough(message -> message.to() != leader);
+        stage.passMs(ELECTION_MS);
+        world.time().count("unheard heirs", 1);
     }
 
     /** A leader stands still while it is replaced, and then gets the answers to its last round. They must renew no lease. */

@@ -52,6 +52,7 @@ public final class FiveCloseCalls implements Scenario {
                 () -> leaderKeepsOneFollower(cast),
                 () -> handOverInALease(cast),
                 () -> oneWitness(cast));
+        stage.hideOldDisks();
         world.time().any(scripts).run();
         stage.letThrough(_ -> true);
         stage.keepInformed(_ -> true);

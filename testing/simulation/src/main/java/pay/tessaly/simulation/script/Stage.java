@@ -25,6 +25,7 @@ import pay.tessaly.simulation.world.World;
 /** The replicas of the only checkout shard. A script decides which of their messages arrive, and when. */
 final class Stage {
     static final int SHARD = 1;
+    private static final int WITNESSED_TAG = 12;
     private static final long SETTLE_MS = 500;
     private static final long PATIENCE_MS = 20_000;
 
@@ -107,6 +108,12 @@ final class Stage {
     /** From now on, these messages are lost, unless they are between the replicas. */
     void silence(Predicate<Message> which) {
         hearsOthers = (_, message) -> !which.test(message);
+    }
+
+    /** From now on, no peer tells a node that its disk has gone back. None could, if it went back by less than they have saved. */
+    void hideOldDisks() {
+        silence(message ->
+                message.type() == Message.Type.GOSSIP && message.body().count() == WITNESSED_TAG);
     }
 
     /** Lets time pass until such a message is sent. */

@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import pay.tessaly.base.Evicted;
 import pay.tessaly.cluster.host.CorruptException;
 import pay.tessaly.cluster.replica.Inspection;
 import pay.tessaly.simulation.world.Machine;
@@ -116,7 +117,7 @@ public final class HistoryDamage implements Scenario {
                     if (replica == null || !replica.history().scan(0, _ -> true)) {
                         return machine + " hasn't loaded shard " + shard;
                     }
-                } catch (CorruptException damage) {
+                } catch (CorruptException | Evicted damage) {
                     return "on " + machine + ", " + damage.getMessage();
                 }
             }

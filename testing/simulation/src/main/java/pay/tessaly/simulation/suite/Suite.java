@@ -89,7 +89,7 @@ public record Suite(
         time.trace(world.shape()::toString);
         RetriesPauseAndEnd.watch(world);
         beforeFounding.accept(world);
-        world.found();
+        world.found(false);
         UnknownTransfers.watch(world);
         List<Scenario> parts = scenarios.apply(world);
         time.passMs(world.shape().faultyMs());

@@ -94,8 +94,13 @@ public final class World {
         return keyHashBits;
     }
 
-    /** Starts the first machines, runs {@code init}, and waits until all are ready. */
+    /** For a test that may have staged its gateway: {@code init} doesn't look there for an earlier cluster. */
     public void found() {
+        found(true);
+    }
+
+    /** Starts the first machines, runs {@code init}, and waits until all are ready. */
+    public void found(boolean ignoresEarlierCluster) {
         IntStream.range(0, shape.nodes()).forEach(_ -> addMachine());
         machines.forEach(Machine::start);
         String founding = "{\"nodes\": " + shape.nodes()
@@ -103,7 +108,7 @@ public final class World {
                 + ", \"directory_replicas\": " + shape.directoryReplicas()
                 + (shape.checkoutShards() == 0 ? "" : ", \"checkout_shards\": " + shape.checkoutShards())
                 + (shape.ledgerShards() == 0 ? "" : ", \"ledger_shards\": " + shape.ledgerShards())
-                + ", \"ignore_earlier_cluster\": true}";
+                + (ignoresEarlierCluster ? ", \"ignore_earlier_cluster\": true}" : "}");
         time.passMs(50);
         Reply reply = client.await("POST", "/v1/cluster/init", founding);
         Violation.unless(reply.isSuccess(), "init failed: %s", reply);
@@ -216,6 +221,10 @@ public final class World {
     public boolean areLeadersInPlace() {
         return placement().orElseThrow().shards().stream()
                 .allMatch(shard -> machine(shard.node(shard.preferred())).leads(shard.id()));
+    }
+
+    public void awaitLeadersInPlace() {
+        Violation.unless(time.passUntil(this::areLeadersInPlace, 30_000), "the leaders aren't in place: %s", this);
     }
 
     /** The hosts of a shard, in the order in which they stand for election. */

@@ -30,7 +30,7 @@ class EvictedCopiesTest extends ArchivedShop {
     void archiveSales() {
         Enabling.atOnce(world);
         // A checkout that meets a hand-over is watched for a second hold, and that would keep its page fetched.
-        time.passUntil(world::areLeadersInPlace, 30_000);
+        world.awaitLeadersInPlace();
         sell(150);
     }
 

@@ -46,6 +46,8 @@ class ForgottenKeyTest {
     @ParameterizedTest
     @EnumSource(names = {"REFUND", "PAYOUT"})
     void oneThatWasOpenInTheBackupIsPaidOnce(OperationType type) {
+        // A new leader would leave so short-lived a key to an operator.
+        shop.world.awaitLeadersInPlace();
         shop.sell("c", "a");
         shop.refuse(type == OperationType.REFUND ? "/v1/refunds" : "/v1/payouts", 503);
         ask(type);

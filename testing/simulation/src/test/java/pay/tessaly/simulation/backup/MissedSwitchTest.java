@@ -14,6 +14,7 @@ import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.gatewaysimulator.model.Weather;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Response;
+import pay.tessaly.simulation.restore.ArchiveOperator;
 import pay.tessaly.simulation.store.Enabling;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.MemoryStore;
@@ -108,6 +109,44 @@ class MissedSwitchTest extends ArchivedShop {
 
         assertThat(shop.made(OperationType.CAPTURE)).hasSize(2);
         assertThat(placeHold().status()).isEqualTo(504);
+    }
+
+    /** Only the leader that took the sale looks for its row. */
+    @Test
+    void aLeaderKeepsItsShardUntilTheFeedShowsTheSale() {
+        store.cutOff(_ -> false);
+        world.awaitLeadersInPlace();
+        Machine preferred = leaderOfCheckouts();
+        preferred.kill();
+        time.passMs(5000);
+        store.cutOff(_ -> true);
+        trail("open");
+        world.gateway().intercept(request -> request.target().startsWith("/v1/settlements") ? Shop.DOWN : null);
+        orderAt(leaderOfCheckouts(), "sole");
+        preferred.start();
+        time.passMs(20_000);
+        assertThat(shop.made(OperationType.CAPTURE)).hasSize(2);
+
+        world.gateway().intercept(_ -> null);
+        assertThat(placeHold().status()).isEqualTo(200);
+    }
+
+    /** Its row waits for an open saga, and so makes no break. */
+    @Test
+    void aPromotionFindsACaptureThatAStoredOrderHadYetToAskFor() {
+        store.cutOff(_ -> false);
+        world.gateway().intercept(request -> request.target().equals("/v1/authorizations") ? Shop.DOWN : null);
+        shop.order("late", "\"three_d_secure\": {\"return_url\": \"shop://back\"},", "a");
+        store.cutOff(_ -> true);
+        leaveTheStore(false);
+        world.gateway().intercept(_ -> null);
+        time.passMs(30_000);
+        assertThat(shop.made(OperationType.CAPTURE)).hasSize(2);
+
+        world.machines().forEach(Machine::destroy);
+        store.cutOff(_ -> false);
+        operator.start(operator.takeOver(() -> {}), 3);
+        assertThat(operator.tryToPromote(ArchiveOperator.AS_WHOLE).text("code")).isEqualTo("payments_missing");
     }
 
     private void leaveTheStore(boolean replaces) {

@@ -80,7 +80,7 @@ class HandOverCallbacksTest {
     /** Returns the callbacks of all first legs, and then those of all second ones. Leg i is for seller i. */
     private List<Request> leaveCapturesPending(int checkouts, int legs) {
         world.found();
-        time.passUntil(world::areLeadersInPlace, 30_000);
+        world.awaitLeadersInPlace();
         world.gateway().setWeather(Weather.parse("{\"async\": 1, \"lose_callback\": 1}"));
         world.gateway().intercept(request -> request.method().equals("GET") ? BAD_GATEWAY : null);
         IntStream.range(0, checkouts).forEach(i -> {
