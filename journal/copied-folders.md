@@ -48,9 +48,9 @@ a log is known to reach the archive's end.
 **Limits.** A file system without times of creation leaves only the inode to tell by. A copy from before level 0.7 has no seal. Nor is a copy noticed that is
 less than a second old and is put back by a tool that skips unchanged files. Release 0.8 [narrows the first and the last](bugs/young-copy-synced-back.md).
 
-**Cost.** Each second, one empty file is made and one deleted, on a worker thread, beside the file that was already written as often. It wasn't measured.
+**Cost.** Each second, one empty file is made and one deleted, on a worker thread, beside the file that was already written as often. It was [measured and cut](checks-that-can-fail.md#the-seal-and-simulated-syncs) for 0.8.
 
 **A false alarm of the simulation's.** With the seal, at least three of 40 seeds of `decisions` and one of `node-health` called a healthy disk slow.
 We first suspected that the seal was written by the log's thread, but it has its own. The simulation keeps blocked threads on one stack, so a sync
 ends only after all that began during it, on any machine, and the seals had made those common. These two suites now keep syncs apart, with their
-checks unchanged. What the seal's syncs cost on a real disk is not measured.
+checks unchanged. That made most syncs free, so they are now [timed exactly](checks-that-can-fail.md#the-seal-and-simulated-syncs) instead.

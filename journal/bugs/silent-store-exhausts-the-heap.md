@@ -8,4 +8,4 @@
 
 **Fix.** The calls reach that future through a reference which the first answer clears.
 
-**Test.** The build has none, since the bug shows only in what the collector can free.
+**Test.** `SegmentReaderTest` keeps the silent call, and demands that the collector frees the bytes.

@@ -12,7 +12,7 @@
 **What failed.** At first the command slept for a second before it returned. That hid the gap from `ArchiveTrailingIT`, and left it to callers of the API.
 The first real fix missed a gate that had yet to report, and its first test passed without any fix, since all nodes tick in step there. A stall of the leader's timers showed both.
 
-**A second cause.** Only the leader that took a sale watches for its row. In seed 9300032 the shard was handed to its preferred leader half a second after the sale. A healthy leader now keeps its shard until the switch is seen.
+**A second cause.** Only the leader that took a sale watches for its row. In seed 9300032 the shard was handed to its preferred leader half a second after the sale, and in seed 4730067 of 0.7.0 after 150 ms. A healthy leader now keeps its shard until the switch is seen.
 If it dies in that second, the next sale still has to show the switch.
 
-**Test.** `MissedSwitchTest.aSoleSaleRightAfterTheSwitchIsEnough`, and `RareSeedsTest.aSoleSaleJustAfterASwitchIsConfirmed`.
+**Test.** `MissedSwitchTest.aSoleSaleRightAfterTheSwitchIsEnough` and `aLeaderKeepsItsShardUntilTheFeedShowsTheSale`, and `RareSeedsTest.aSoleSaleJustAfterASwitchIsConfirmed`.

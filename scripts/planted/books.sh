@@ -14,7 +14,7 @@ plant won-before-lost reconcile:1 checkout/LegReview ' + Math.min(0, balance.cha
 plant reversal-at-full-price reconcile:14 reconcile/Booked 'amount - step.withheld()' amount
 plant reversed-leg-goes-back faults:33 checkout/Compensation 'reversal.markDoneBefore();' ''
 plant reversal-ignores-chargeback faults:3 checkout/LegReview ': held);' ': held == sold.split().amount() ? held : 0);'
-plant failed-reversal-stays faults checkout/Clawbacks 'isLate = checkout.isFinal()' 'isLate = true'
+plant failed-reversal-stays LateFactsTest checkout/Clawbacks 'isLate = checkout.isFinal()' 'isLate = true'
 
 # What an adapter states.
 plant watermark-ignored withheld-feed-reconcile:23 reconcile/FeedEnds 'end.askedMs - feed.lagMs()' end.askedMs

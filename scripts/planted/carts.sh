@@ -15,7 +15,7 @@ plant returned-keeps-goodwill carts:1 checkout/Clawbacks 'returned.shares().plat
 # Late facts.
 plant failure-keeps-funding carts:1 checkout/LegReview 'funding.beyond(balance.fundingUnsold)' 'Funding.NONE'
 plant chargeback-takes-funding carts:2 checkout/LegReview 'Math.min(balance.disputed(), card)' 'Math.min(balance.disputed(), sold.split().amount() - balance.refundedByClient())'
-plant win-keeps-allocation carts checkout/Clawbacks '.afterWin(amount)' ''
+plant win-keeps-allocation LostAllocationOrderTest checkout/Clawbacks '.afterWin(amount)' ''
 
 # The platform's accounts.
 plant shipping-is-payable carts:1 journal/Entry 'isRevenue ? Account.REVENUE : account' account

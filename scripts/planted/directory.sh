@@ -11,7 +11,7 @@ plant silent-clocks-ignored wrong-clocks:4 health/ClusterClock 'median(clocks)) 
 plant short-jump-followed wrong-clocks:2 health/ClusterClock '.sinceMs >= LASTING_MS' '.sinceMs >= 0'
 plant long-jump-followed wrong-clocks:1 health/ClusterClock '(!isLarge(toOffsetMs) || witnesses.confirm(toOffsetMs))' true
 plant cold-start-believes-clocks wrong-clocks:5 health/ClusterClock 'take.accept(witnesses.atStart(agreed))' 'take.accept(agreed)'
-plant minority-guesses-soon wrong-clocks health/ClusterClock 'waitedMs >= patienceMs(poll)' 'waitedMs >= 1500'
+plant minority-guesses-soon ClusterClockTest health/ClusterClock 'waitedMs >= patienceMs(poll)' 'waitedMs >= 1500'
 plant minority-needs-no-witness wrong-clocks:11 health/ClusterClock 'this::guessIfWitnessed' 'this::guess'
 plant only-sample-polled wrong-clocks:49 directory/ClockPoller '!clock.isInDoubt()' true
 plant laggards-ignored divided-decisions:1 api/Exchange '!laggards.isEmpty()' false

@@ -17,7 +17,7 @@ plant split-unarchived gates:8 split/Filler 'leader.gate().whenArchived(() -> ro
 plant split-unplaced gates:8 upload/ShardUploader 'if (isPlaced())' 'if (true)'
 plant no-refusal-for-the-store store-outage:1 upload/ArchiveGate 'isBehind() ? WRITE_REFUSED : null' null
 plant full-store-goes-unseen store-outage:1 upload/Uplink 'log.probeIfIdle();' ''
-plant backlog-has-no-cap long-outages upload/LogUploader 'heldBytes.get() >= maxHeldBytes' false
+plant backlog-has-no-cap long-outages:11 upload/LogUploader 'heldBytes.get() >= maxHeldBytes' false
 plant trust-any-folder unshared-folder:4 upload/ArchiveLease 'if (isRightStore)' 'if (true)'
 plant sweep-needed-logs retention:1 control/Sweeper 'neededFrom.getOrDefault(run, Long.MAX_VALUE)' Long.MAX_VALUE
 plant sweep-nothing retention:1 control/ArchiveControl 'keepHouse(uplink);' ''

@@ -2,7 +2,7 @@
 # Sourced by plant-bugs.sh.
 
 # Orders that may move to another gateway.
-plant fail-over-past-early-capture gateway-failover checkout/Checkout '!order.mayFailOver()' true
+plant fail-over-past-early-capture GatewayMovesTest checkout/Checkout '!order.mayFailOver()' true
 plant first-token-everywhere gateway-failover:1 checkout/Order 'method.gateway().equals(gateway)' true
 plant abandoned-hold-unwatched gateway-failover:2 checkout/GatewayMoves 'steps.abandoned.with(steps.gateway.number() - 1)' steps.abandoned
 plant restored-order-stays-put restored-failover:1 checkout/GatewayMoves 'steps.gateway : found.gateway()' 'steps.gateway : steps.gateway'

@@ -23,7 +23,7 @@ plant ack-before-fsync faults:99 store/ShardLog 'held.isEmpty() && wal.isDurable
   'return wal.isDurable(walPosition);' 'return true;' 'return wal.isDurable(standingUpTo);' 'return true;'
 plant history-not-synced faults:5 store/ShardStore 'file().sync();' ''
 plant unconfirmed-reads stale-leader:1 replica/ProposalBatcher 'reads.add(new Read(query, gate.forRead(reply)));' 'leaderRole.read(query, reply);'
-plant replay-forgotten-key broken-bounds gateway/CallSafety 'case LookingUp _, GivenUp _ -> false' 'case LookingUp _ -> true; case GivenUp _ -> false' \
+plant replay-forgotten-key CallSafetyTest gateway/CallSafety 'case LookingUp _, GivenUp _ -> false' 'case LookingUp _ -> true; case GivenUp _ -> false' \
   'nowMs < untilMs' true
 plant never-give-up rejections:1 gateway/HttpGateway 'yield GatewayResult.Nothing.REJECTED' 'yield GatewayResult.Nothing.NO_ANSWER'
 plant give-up-unproved rejections:1 gateway/KeyBounds 'use.lastSentMs() + profile.inFlightMs() + lagMs()' 'use.lastSentMs()'
@@ -32,11 +32,11 @@ plant refuse-when-unsure faults:34 route/Router 'call.undecided > 0' false
 plant not-found-when-unsure overtaken-cancel:1 route/Router 'call.undecided > 1' false
 
 # A gateway that breaks its word.
-plant trust-any-500 broken-bounds gateway/HttpAnswers 'hasText(answer.body(), "code", "internal_error")' true
+plant trust-any-500 HttpGatewayTest gateway/HttpAnswers 'hasText(answer.body(), "code", "internal_error")' true
 plant believe-any-answer broken-bounds:12 gateway/HttpAnswers 'fingerprint.of(operation) == expected ?' 'true ?'
 plant new-key-unclosed faults:89 gateway/CallSafety 'return !bounds.canPayTwice();' 'return true;'
 plant expired-key-sent expired-keys:1 gateway/KeyBounds 'canPayTwice() && isInDoubt' false
-plant trust-key-ttl broken-bounds gateway/CallSafety 'GatewayProfile.TOLERATED_KEY_TTL_MS / 2' 86_400_000
+plant trust-key-ttl CallSafetyTest gateway/CallSafety 'GatewayProfile.TOLERATED_KEY_TTL_MS / 2' 86_400_000
 plant search-for-capture broken-bounds:6 gateway/HttpGateway 'profile().needsSearch(call.ref().kind())' true
 plant keep-spare-hold broken-bounds:3 gateway/HoldSearch '!spare.isEmpty()' false
 plant forget-first-reversal broken-bounds:16 gateway/EarlierAttempt 'made.succeeded() ?' 'false ?'
@@ -48,10 +48,11 @@ plant prove-again handed-proofs-short-keys:4 gateway/Briefings 'briefing.lastEnt
 plant handed-proof-is-done handed-proofs:1 gateway/CallSafety 'ending(), proofLeftMs(nowMs)' 'ending(), 0'
 plant forget-never-sent rejections:1 gateway/KeyUse '? Others.NONE_OF_THIS_CLUSTER : others' '? others : others'
 plant look-up-for-ever inherited-queue:1 gateway/InFlightCall 'enqueueAfterLookUp(this)' 'enqueue(this)'
-plant no-canary stuck-calls gateway/CallSafety 'mayHaveRun() && !isFailedByOperator()' false
+plant no-canary CallSafetyTest gateway/CallSafety 'mayHaveRun() && !isFailedByOperator()' false
 plant retry-without-pause faults:3 gateway/CallInDoubt ' && safety.maySend(nowMs)' ''
 plant fail-while-unanswered stuck-calls:1 gateway/CallSafety 'else if (bounds.isIrreversible() || !bounds.mayFailUnseen())' 'else if (false)'
 
 # Calls that rest as rows.
 plant resting-success-forgotten faults:2 gateway/RestingCalls 'call.restoreSuccess(new Text(operation, 0, operation.length));' ''
 plant resting-call-not-found console:1 gateway/CallTable 'resting.get(place).wake(key, ref);' ''
+plant operators-wait-restarts LongWaitsTest gateway/CallSafety 'isWordSaved || ' ''

@@ -3,7 +3,7 @@
 
 plant one-capture-at-first-leg one-capture-legs:1 checkout/PerLeg 'steps.oneCapture && count(State.WAITING) > 0' false
 plant one-capture-booked-by-leg one-capture-legs:1 reconcile/Booked '!ended.checkout().steps().hasOneCapture()' true
-plant plan-stays-at-failover one-capture-gateway-failover checkout/GatewayMoves 'asked.oneCapture()' steps.oneCapture
+plant plan-stays-at-failover GatewayMovesTest checkout/GatewayMoves 'asked.oneCapture()' steps.oneCapture
 plant reversal-withholds-one-leg one-capture-faults:50 checkout/LegReview 'isOwn && checkout.steps.oneCapture' false
 plant dispute-ignores-refunds restored-one-capture:3 checkout/Restoration 'place != null && shown.status() != Trace.Status.DECLINED' false
 plant win-to-first-leg one-capture-carts:1 checkout/SharedCapture \

@@ -8,7 +8,7 @@ plant webhook-after-restore promotion:1 events/WebhookSuspension '!isSuspended(w
 plant lost-cursor promotion:1 api/Cursor 'survives.test(this, point)' true
 plant reversal-before-void faults:22 gateway/InFlightCall 'dispatcher.waitsForVoid(call.ref())' false
 plant reference-per-attempt restore:3 gateway/References 'isRetriedWhenDeclined(ref) ?' 'true ?'
-plant no-search-first lost-history payments/ResentPayments 'RecoveryStage.of(exchange.placement()) == RecoveryStage.LIVE' true
+plant no-search-first ClaimedNewTest payments/ResentPayments 'RecoveryStage.of(exchange.placement()) == RecoveryStage.LIVE' true
 plant give-up-while-searching resend:1 leader/CheckoutLeader 'calls::isLookingUp' '_ -> false'
 plant send-open-transfer promotion:1 recovery/HeldCalls '.placement()).hasResumed();' '.placement()) != RecoveryStage.STANDBY;'
 plant replay-unshown promotion:1 payments/ResentPayments 'return hasResumed(exchange)' 'return true'

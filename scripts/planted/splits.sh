@@ -7,7 +7,7 @@ plant split-stale-read split-story:1 leader/CheckoutLeader 'redirect(Subjects.of
 plant split-stale-write split-story:1 leader/CheckoutLeader 'redirect(Subjects.of(command))' 'redirect(null)'
 plant split-forgets-refunds split-story:1 split/HistoryPiece 'query.slice.contains(id)' 'query.slice.contains(id) && item.kind() != Stored.REFUNDABLE'
 plant split-forgets-checkouts split-story:1 split/HistoryPiece 'query.slice.contains(id)' 'query.slice.contains(id) && item.kind() != Stored.CHECKOUT'
-plant split-both-wake split-holds checkout/Orchestrator 'ownership::owns' '_ -> true'
+plant split-both-wake SplitOffHoldsTest checkout/Orchestrator 'ownership::owns' '_ -> true'
 plant split-parked-twice split-holds:1 saga/ParkedSagas 'count -= sagas;' ''
 
 # The outbox.

@@ -8,5 +8,5 @@ plant restore-seals-nothing take-over:4 restore/Succession 'store.putIfAbsent(ol
 plant restore-takes-old-base take-over:4 restore/ShardReplay 'entry < newest.entry()' false 'next.run() != newest.log().run()' false
 plant child-has-own-stream take-over:2 restore/Cut 'own > 0 || origin == null' true
 plant standby-acts take-over:1 placement/StandbySetting 'return SETTING.isSetIn(placement);' 'return false;'
-plant old-disks-unchecked archived-old-disks replica/RestartRule 'evidence.furthest().isBefore(archived)' false
+plant old-disks-unchecked RestartRuleTest replica/RestartRule 'evidence.furthest().isBefore(archived)' false
 plant segments-gap-unseen take-over:8 upload/SegmentUploads 'next.from() == end ? next.to() : end' 'next.to()'

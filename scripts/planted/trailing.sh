@@ -13,5 +13,5 @@ plant switch-waits-for-a-dead-node trailing-stories:1 control/ArchiveStatus 'nod
 plant promote-ignores-the-feed trailing-stories:2 backup/UnarchivedPayments 'verdicts.containsValue(true)' false
 plant promote-believes-the-operator trailing-stories:2 backup/StandbyPromotion 'body.flag("without_feeds")) {' 'saysItIsWhole) {'
 plant resume-beside-old-nodes trailing-stories:2 backup/StandbyPromotion 'UNFENCED.to(!isFenced)' 'UNFENCED.to(false)'
-plant promote-misses-a-capture trailing-stories reconcile/Reconciler 'matching.standBy(unarchived::notice);' ''
+plant promote-misses-a-capture MissedSwitchTest:aPromotionFindsACaptureThatAStoredOrderHadYetToAskFor reconcile/Reconciler 'matching.standBy(unarchived::notice);' ''
 plant recovery-keeps-old-duties trailing-stories:2 part/ShardLeader 'beganAsStandby = leader.gate().isStandby();' ''
