@@ -11,13 +11,18 @@ outwaited the last copy for 35 s.
 That copy had done nothing. We had kept the wait because an error names no call, and so may be another's. That was wrong for Stripe, which
 repeats the request's `Idempotency-Key` in its answer. The recordings had dropped that header, and so the fake lacked it.
 
-**Fix.** A replayed error that names its own key no longer counts as a copy that must be outwaited. The wait runs from the copy before it,
-or from the leader's election, and so passes during the comparison. Every copy that may have run is outwaited as long as before. An answer
+**Fix.** A replayed error that names its own key proves that every copy which is still held up will meet that error. So the operator's word
+waits only for the search's 2 s. From level `V0_8` the shard saves that fact, and a later leader waits no longer. An answer
 that names another key settles nothing, where another call's stored refusal could have failed a refund. Without the header, nothing changes.
 
 We know of the header from Stripe's own mock, whose makers added it to behave like the real API. We haven't seen it on a replayed 500.
 
-**Cost.** One header is looked up in each of Stripe's answers.
+**A first fix fell short.** It left out only the replay, and still outwaited the copies of an earlier leader. In a run on starved CPUs,
+22 payments were then up to 3.7 s late. The one that we looked up had its operator's word before the crash. Some shards came back only
+25 to 30 s after the heal, and each new leader waited 35 s anew.
 
-**Test.** `QuietStripeTest.aStoredErrorThatIsMetLongAfterARestartStillEndsInTheMinute`, `CallSafetyTest.anOperatorsWordOutwaitsEveryCopyButAReplay`
+**Cost.** One header is looked up in each of Stripe's answers, and each stored error takes one more commit. Stripe may complete a stored
+500 days later, which no wait covers. An operator who fails such a call without asking Stripe used to get 35 s of grace, and now gets 2.
+
+**Test.** `QuietStripeTest.aStoredErrorThatIsMetLongAfterARestartStillEndsInTheMinute` and `andALaterLeaderOutwaitsNoCopyOfThatKey`, `CallSafetyTest`,
 and `StripeConnectorTest.aReplayCountsOnlyForTheKeyThatItNames`.

@@ -32,6 +32,7 @@ import pay.tessaly.engine.gateway.Settlements;
 import pay.tessaly.engine.gateway.TermsInForce;
 import pay.tessaly.engine.legacy.RecordedIdentity;
 import pay.tessaly.engine.metrics.NodeMeters;
+import pay.tessaly.engine.recovery.Era;
 import pay.tessaly.engine.recovery.Standby;
 
 /** Puts together what one node needs for its gateways: for each a budget and a health, and for each reactor its clients. */
@@ -124,6 +125,7 @@ final class NodeGateways {
                                 ? null
                                 : () -> GatewayAccounts.of(reactor.view().newest()),
                         place -> scheduler(place, reactor.forLeaders()),
+                        sinceMs -> Era.mayHaveLostSince(reactor.view().placement(), sinceMs),
                         connector == null ? null : connector.calls()::canCapture,
                         meters.of(reactor)));
     }

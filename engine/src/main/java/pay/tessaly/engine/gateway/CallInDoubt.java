@@ -4,6 +4,7 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 import pay.tessaly.engine.gateway.CallProgress.Activity;
 import pay.tessaly.engine.metrics.Meters.CallResult;
+import pay.tessaly.money.checkout.CheckoutSteps;
 import pay.tessaly.money.saga.GatewayCall;
 import pay.tessaly.money.saga.OperationRef;
 import pay.tessaly.money.saga.Outcome;
@@ -43,6 +44,7 @@ final class CallInDoubt {
     private final CallDispatcher dispatcher;
     private final GatewayScheduler scheduler;
     private final CallSafety safety;
+    private final KeyUse use;
     private @Nullable AbsenceProof absence;
     private Inquiry inquiry = Inquiry.LOOK_UP;
 
@@ -58,10 +60,9 @@ final class CallInDoubt {
     private CallInDoubt(InFlightCall call, CallDispatcher dispatcher, KeyUse use) {
         this.call = call;
         this.dispatcher = dispatcher;
+        this.use = use;
         scheduler = call.scheduler;
-        // A new leader may inherit very many captures, so their checkouts are read only after a stored error.
-        boolean fitsTwice = call.kind == OperationRef.Kind.CAPTURE
-                || dispatcher.longProofs().fitsTwice(call.ref());
+        boolean fitsTwice = dispatcher.longProofs().fitsTwice(call.ref());
         safety = new CallSafety(scheduler.gateway().profile(), call.kind, fitsTwice, use, scheduler.safeWindowMs());
     }
 
@@ -85,6 +86,9 @@ final class CallInDoubt {
             firstMs = Math.max(firstMs, unusedUntilMs.orElse(firstMs));
         }
         CallInDoubt doubt = new CallInDoubt(call, dispatcher, new KeyUse(call.origin, firstMs, stoppedMs));
+        if (dispatcher.longProofs().spoiled().hasReplayedError(terms.ref())) {
+            doubt.use.hearOfReplayedError();
+        }
         if (terms.isBarred()) {
             doubt.safety.bar(stoppedMs);
         }
@@ -169,8 +173,29 @@ final class CallInDoubt {
         if (answer == GatewayResult.Nothing.REJECTED && call.call().isPerLeg()) {
             safety.paysForShippedGoods();
         }
+        if (answer == GatewayResult.Nothing.REJECTED
+                && call.isOfRun()
+                && call.ref().attempt() <= CheckoutSteps.VOID_KEYS_SKIPPED
+                && dispatcher.gateways().mayKeepLostKeys(call.call())) {
+            giveUpKeyOfLostRun(nowMs);
+        }
+        if (answer == GatewayResult.Nothing.ERROR_REPLAYED && use.mayBeHeldUp()) {
+            dispatcher.longProofs().save(call.ref(), SpoiledKeys.Cause.REPLAYED, 0);
+        }
         dispatcher.longProofs().onSent(call.ref(), inForce(), answer, nowMs);
         return unresolved(answer, nowMs);
+    }
+
+    /**
+     * A lost run is made again under its id, and so meets its old keys with other amounts. Only a closing shows that one made nothing. Otherwise the payout fails, and a further copy could only go
+     * unanswered and so leave it to an operator.
+     */
+    private void giveUpKeyOfLostRun(long nowMs) {
+        if (scheduler.gateway().profile().has(GatewayProfile.Feature.CLOSES_KEYS)) {
+            inForce().giveUpLostKey(nowMs);
+        } else if (!use.mayHaveRun()) {
+            use.rejectedForGood();
+        }
     }
 
     /** The same for a look-up or a closing. */

@@ -48,7 +48,7 @@ public sealed interface GatewayResult {
         NOT_FOUND,
         /** The key gives only an error from now on. The operation exists already, or never will while the key is remembered. */
         KEY_SPOILED,
-        /** The same, in an answer that names this key and says that it is a replay. So this copy did nothing. */
+        /** The same, in an answer that names this key and says that it is a replay. So no copy can run any more. */
         ERROR_REPLAYED,
         /** The gateway found fault with this request, which had no effect. It says nothing of earlier copies. */
         REJECTED,

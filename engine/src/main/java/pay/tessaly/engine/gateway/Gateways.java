@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiPredicate;
 import java.util.function.IntFunction;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +23,7 @@ public final class Gateways {
     private final Supplier<GatewayRoster> roster;
     private final IntFunction<GatewayScheduler> maker;
     private final Meters meters;
+    private final LongPredicate mayHaveLostSince;
     private final @Nullable BiPredicate<Long, String> canCapture;
     private final @Nullable Supplier<GatewayAccounts> accounts;
     private final List<GatewayScheduler> made = new ArrayList<>();
@@ -29,18 +31,21 @@ public final class Gateways {
     /**
      * @param accounts null for a simulated node that reads no profiles
      * @param maker is asked once for each place
+     * @param mayHaveLostSince whether a restore may have lost something that happened after this time of day
      * @param canCapture whether the node's connector takes a capture of this amount and currency, or null if it has none
      */
     public Gateways(
             Supplier<GatewayRoster> roster,
             @Nullable Supplier<GatewayAccounts> accounts,
             IntFunction<GatewayScheduler> maker,
+            LongPredicate mayHaveLostSince,
             @Nullable BiPredicate<Long, String> canCapture,
             Meters meters) {
         this.canCapture = canCapture;
         this.accounts = accounts;
         this.roster = roster;
         this.maker = maker;
+        this.mayHaveLostSince = mayHaveLostSince;
         this.meters = meters;
         meters.watch(this::measure);
     }
@@ -126,6 +131,11 @@ public final class Gateways {
         }
         byAttempt.add(checkout.abandoned().with(of(checkout).place()));
         return byAttempt;
+    }
+
+    /** Whether the call's gateway is still bound to remember a key that a lost cluster has used. */
+    boolean mayKeepLostKeys(GatewayCall call) {
+        return mayHaveLostSince.test(call.sinceMs() - of(call).keyTtlMs());
     }
 
     public boolean anyMayForgetKeyOf(long sinceWallMs) {

@@ -59,7 +59,7 @@ final class InFlightCall extends PackedCall {
     /** Null until something has gone wrong, unless another may have used the key. */
     private @Nullable CallInDoubt doubt;
 
-    /** A decline that is reported once {@link EarlierAttempt} has looked for a success. */
+    /** A reversal's decline, which is reported after one more search. */
     private @Nullable Outcome decline;
 
     private @Nullable String pending;
@@ -251,7 +251,7 @@ final class InFlightCall extends PackedCall {
         requests++;
         if (decline != null) {
             activity = Activity.SEARCHING;
-            searchForEarlier(call, decline);
+            searchForEarlierReversal(call, decline);
         } else if (pending != null) {
             activity = Activity.POLLING;
             gateway.read(call, pending, this::onAnswer);
@@ -370,7 +370,7 @@ final class InFlightCall extends PackedCall {
     void decide(Outcome outcome) {
         leaveIfTermEnded();
         shown = true;
-        if (EarlierAttempt.mayExplain(outcome, scheduler.gateway())) {
+        if (kind == OperationRef.Kind.REVERSAL && outcome.result() == Outcome.Result.DECLINED) {
             decline = outcome;
             hurry();
         } else {
@@ -383,12 +383,11 @@ final class InFlightCall extends PackedCall {
         return !over && origin == CallSafety.Origin.NOBODY && outcome.equals(proposed);
     }
 
-    private void searchForEarlier(GatewayCall call, Outcome declined) {
-        scheduler.gateway().lookUp(EarlierAttempt.of(call, dispatcher.feed()), gatewayResult -> {
+    private void searchForEarlierReversal(GatewayCall call, Outcome declined) {
+        scheduler.gateway().search(EarlierAttempt.of(call, dispatcher.feed()), gatewayResult -> {
             scheduler.observe(this, gatewayResult, askedMs, requests == 1);
             activity = Activity.SAVING;
-            EarlierAttempt.outcomeAfter(declined, gatewayResult)
-                    .ifPresentOrElse(outcome -> dispatcher.report(this, outcome), () -> retry(0));
+            dispatcher.report(this, EarlierAttempt.outcomeAfter(declined, gatewayResult));
         });
     }
 
@@ -533,7 +532,8 @@ final class InFlightCall extends PackedCall {
         if (pauses++ > 0) {
             dispatcher.gatherer().release(this);
         }
-        long pauseMs = PollSchedule.pauseMs(kind, ageMs(call()), pendingAnswers);
+        long pauseMs = PollSchedule.pauseMs(
+                kind, ageMs(call()), pendingAnswers, scheduler.gateway().profile());
         startAfter(pauseMs + dispatcher.loop().random().nextLong(pauseMs / 8));
     }
 

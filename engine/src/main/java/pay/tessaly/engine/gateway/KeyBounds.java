@@ -15,13 +15,13 @@ record KeyBounds(GatewayProfile profile, OperationRef.Kind kind, boolean fitsTwi
     }
 
     /**
-     * Whether a second operation moves nothing, however late the first comes. Its next key then needs no bounds. A capture that is
-     * declined for being the second must also be told from one that the issuer declined, which a search that lags can't do.
+     * Whether a second operation moves nothing, however late the first comes. Its next key then needs no bounds. A capture never
+     * counts: its second key may be declined, and the first may still take the money after that has been shown.
      */
     boolean isHarmlessTwice() {
         return switch (kind) {
             case AUTHORIZATION, VOID -> true;
-            case CAPTURE -> profile.listsCaptures() && (profile.oneCapture() || !fitsTwice);
+            case CAPTURE -> false;
             case REVERSAL, REFUND, PAYOUT -> !fitsTwice;
         };
     }
@@ -62,7 +62,7 @@ record KeyBounds(GatewayProfile profile, OperationRef.Kind kind, boolean fitsTwi
 
     /** By then, a look-up shows whatever any copy has made. */
     long outwaitedMs() {
-        return use.lastSentMs() + profile.inFlightMs() + lagMs();
+        return use.mayBeHeldUp() ? use.lastSentMs() + profile.inFlightMs() + lagMs() : use.lastSentMs() + lagMs();
     }
 
     long searchOutwaitedMs() {

@@ -30,7 +30,7 @@ final class KeyUse {
     private Others others;
     private long firstSentMs;
     private long lastSentMs;
-    private long sentBeforeMs;
+    private boolean hasReplayedError;
     private long firstRejectedMs = CallState.NEVER;
     private int storedErrors;
 
@@ -38,7 +38,6 @@ final class KeyUse {
     KeyUse(Origin origin, long firstSentMs, long lastSentMs) {
         this.firstSentMs = firstSentMs;
         this.lastSentMs = lastSentMs;
-        sentBeforeMs = lastSentMs;
         others = switch (origin) {
             case NOBODY -> Others.NOBODY;
             case EARLIER_LEADER -> Others.EARLIER_LEADER;
@@ -49,7 +48,6 @@ final class KeyUse {
 
     void sent(long nowMs) {
         firstSentMs = mayHaveRun() ? firstSentMs : nowMs;
-        sentBeforeMs = lastSentMs;
         lastSentMs = nowMs;
         reach(hasUnansweredCopy() ? Own.TWO_MAY_HAVE_RUN : Own.ALL_REFUSED);
     }
@@ -57,11 +55,21 @@ final class KeyUse {
     /**
      * The last copy got no answer, or one that doesn't say what the key did.
      *
-     * @param isReplay it only got what an earlier copy had stored, so nothing waits for it
+     * @param isReplay it got the error that this very key had stored
      */
     void unanswered(boolean isReplay) {
         reach(Own.ONE_MAY_HAVE_RUN);
-        lastSentMs = isReplay ? sentBeforeMs : lastSentMs;
+        hasReplayedError |= isReplay;
+    }
+
+    /** An earlier leader has had such an answer. */
+    void hearOfReplayedError() {
+        hasReplayedError = true;
+    }
+
+    /** Whether a copy may be held up, and run later. One whose key has stored an error only meets that. */
+    boolean mayBeHeldUp() {
+        return !hasReplayedError;
     }
 
     private void reach(Own next) {
@@ -77,6 +85,11 @@ final class KeyUse {
     long rejected() {
         firstRejectedMs = Math.min(firstRejectedMs, lastSentMs);
         return lastSentMs - firstRejectedMs;
+    }
+
+    /** The rejection has a known cause that won't pass. */
+    void rejectedForGood() {
+        firstRejectedMs = Long.MIN_VALUE / 2;
     }
 
     /** Takes the last leader's word. */

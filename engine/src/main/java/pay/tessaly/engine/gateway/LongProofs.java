@@ -47,21 +47,18 @@ record LongProofs(
         return ref.kind() == OperationRef.Kind.PAYOUT ? sagas.apply(Saga.key(ref.owner(), ref.part())) : null;
     }
 
-    /** Whether the gateway would move money for both this key and the next, as far as their amounts go. */
+    /** Whether it gives money, and the gateway would do so for both this key and the next. */
     boolean fitsTwice(OperationRef ref) {
         return switch (ref.kind()) {
-            case AUTHORIZATION, VOID -> false;
-            case CAPTURE, REVERSAL ->
-                !(sagas.apply(ref.owner()) instanceof Checkout checkout) || checkout.fitsTwice(ref);
+            case AUTHORIZATION, VOID, CAPTURE -> false;
+            case REVERSAL ->
+                !(sagas.apply(ref.owner()) instanceof Checkout checkout) || checkout.fitsTwoReversals(ref.part());
             case REFUND, PAYOUT -> true;
         };
     }
 
     /** Gives the call's safety an answer to a copy that shows no operation, and saves the wait that this starts. */
     void onSent(OperationRef ref, CallSafety safety, GatewayResult answer, long nowMs) {
-        if (ref.kind() == OperationRef.Kind.CAPTURE && answer.isStoredError()) {
-            safety.weigh(fitsTwice(ref));
-        }
         safety.onSent(answer, nowMs).ifPresent(leftMs -> save(ref, SpoiledKeys.Cause.STORED_ERROR, leftMs));
         if (answer == GatewayResult.Nothing.REJECTED) {
             if (mayHaveLostKey(ref)) {
@@ -122,6 +119,7 @@ record LongProofs(
                 case REJECTED -> safety.resumeRejection(leftMs, stoppedMs);
                 case UNPROVABLE -> safety.resumeWaitForOperator(passedMs);
                 case OPERATOR -> safety.failByOperator();
+                case REPLAYED -> throw new IllegalStateException("a replayed error is no wait");
             }
         }
     }

@@ -27,14 +27,15 @@ final class PollSchedule {
      * the wait for its authorization, so its pauses start from the shortest however old it is.
      *
      * @param pendingAnswers how often the gateway has said that the operation is pending, at least 1
+     * @param profile without bounds, a refund's polls slow down too. Stripe keeps one pending until it has the funds, and rations reads
      */
-    static long pauseMs(Kind kind, long ageMs, int pendingAnswers) {
+    static long pauseMs(Kind kind, long ageMs, int pendingAnswers, GatewayProfile profile) {
         if (kind == Kind.CAPTURE) {
             return Math.clamp(ageMs / 2, MIN_PAUSE_MS, Math.min(MAX_PAUSE_MS, MIN_PAUSE_MS * pendingAnswers));
         }
-        long mostMs = kind == Kind.PAYOUT
-                ? Math.clamp(ageMs / 100, MAX_FRESH_PAYOUT_PAUSE_MS, MAX_PAYOUT_PAUSE_MS)
-                : MAX_PAUSE_MS;
+        long freshMs = kind == Kind.PAYOUT ? MAX_FRESH_PAYOUT_PAUSE_MS : MAX_PAUSE_MS;
+        boolean mayTakeDays = kind == Kind.PAYOUT || (kind == Kind.REFUND && !profile.promisesBounds());
+        long mostMs = mayTakeDays ? Math.clamp(ageMs / 100, freshMs, MAX_PAYOUT_PAUSE_MS) : freshMs;
         return Math.clamp(ageMs / 2, MIN_PAUSE_MS, mostMs);
     }
 

@@ -202,8 +202,8 @@ class CallSafetyTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"ERROR_REPLAYED, 35000", "KEY_SPOILED, 55000"})
-    void anOperatorsWordOutwaitsEveryCopyButAReplay(GatewayResult.Nothing answer, long endMs) {
+    @CsvSource({"ERROR_REPLAYED, 23000", "KEY_SPOILED, 55000"})
+    void anOperatorsWordOutwaitsTheLastCopyUnlessItsKeyHasReplayedAnError(GatewayResult.Nothing answer, long endMs) {
         CallSafety safety = safety(UNBOUNDED, Kind.REFUND, Origin.EARLIER_LEADER, WINDOW_MS);
         safety.onLookedUp(NOT_FOUND, 20_000, 20_000, 20_000);
         assertThat(safety.trySend(20_000)).isTrue();
@@ -260,14 +260,6 @@ class CallSafetyTest {
                 .isEqualTo("KEY_DEAD 4");
         assertThat(play(firstSentAtZero(UNBOUNDED, Kind.AUTHORIZATION), NO_ANSWER, REJECTED))
                 .isEqualTo("DECLINED 46");
-    }
-
-    @ParameterizedTest
-    @CsvSource({"true, KEY_DEAD 2", "false, open"})
-    void andAnOrdersOneCaptureIfItsHoldListsIt(boolean isListed, String expected) {
-        GatewayProfile profile = new GatewayProfile(30_000, 2000, isListed, false).withOneCapture();
-        assertThat(play(firstSentAtZero(profile, Kind.CAPTURE), KEY_SPOILED, KEY_SPOILED))
-                .isEqualTo(expected);
     }
 
     @Test

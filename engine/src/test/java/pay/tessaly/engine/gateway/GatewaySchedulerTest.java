@@ -178,7 +178,7 @@ class GatewaySchedulerTest {
                     loop, gateway, place, budgets.get(place), new GatewayHealth(), timeouts, () -> 86_400_000, meters);
         };
         dispatcher = new CallDispatcher(
-                new Gateways(() -> roster, null, schedulers, null, meters),
+                new Gateways(() -> roster, null, schedulers, _ -> false, null, meters),
                 new ShardFeed(new References("test")),
                 new KeyAges(loop, _ -> {}),
                 loop,

@@ -22,6 +22,14 @@ class PollScheduleTest {
             PAYOUT,  864000000, 9,  600000
             """)
     void aPendingOperationIsPolledLessOftenAsItAges(Kind kind, long ageMs, int pendingAnswers, long pauseMs) {
-        assertThat(PollSchedule.pauseMs(kind, ageMs, pendingAnswers)).isEqualTo(pauseMs);
+        assertThat(PollSchedule.pauseMs(kind, ageMs, pendingAnswers, GatewayProfile.STANDARD))
+                .isEqualTo(pauseMs);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 86400000, 15000", "false, 600000, 15000", "false, 86400000, 600000"})
+    void soIsARefundThatWaitsForDaysAtAGatewayWithoutBounds(boolean hasBounds, long ageMs, long pauseMs) {
+        var profile = new GatewayProfile(30_000, 2000, true, hasBounds);
+        assertThat(PollSchedule.pauseMs(Kind.REFUND, ageMs, 9, profile)).isEqualTo(pauseMs);
     }
 }

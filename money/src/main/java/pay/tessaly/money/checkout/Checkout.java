@@ -282,18 +282,11 @@ public final class Checkout implements Saga {
         return isFinal() || (reason() != Reason.NONE && !capturesInDoubt);
     }
 
-    /**
-     * Whether a capture's hold, or a reversal's capture, has room for both the open attempt and the next. A reversal that is no longer
-     * due may become so again, for any amount.
-     */
-    public boolean fitsTwice(OperationRef ref) {
-        int charge = steps.chargeOf(ref.part());
-        long amount = steps.soldCard(charge);
-        if (ref.kind() == Kind.CAPTURE) {
-            return 2 * amount <= order.cardTotal();
-        }
+    /** Whether the capture has room for both the open attempt and the next. One that is no longer due may become so again, for any amount. */
+    public boolean fitsTwoReversals(String part) {
+        int charge = steps.chargeOf(part);
         Step reversal = steps.reversal(charge);
-        return Math.max(1, amount - reversal.withheldNext()) <= reversal.withheld();
+        return Math.max(1, steps.soldCard(charge) - reversal.withheldNext()) <= reversal.withheld();
     }
 
     public boolean hidesUndoing() {

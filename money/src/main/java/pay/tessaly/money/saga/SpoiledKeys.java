@@ -38,7 +38,9 @@ public final class SpoiledKeys implements Encodable {
         /** An operator says that it moved no money. */
         OPERATOR,
         /** Nothing can prove that it moved no money, so it waits for an operator. */
-        UNPROVABLE;
+        UNPROVABLE,
+        /** The gateway has replayed this very key's error, so no copy that is held up can run. It starts no wait. */
+        REPLAYED;
 
         private static final List<Cause> ALL = List.of(values());
 
@@ -47,6 +49,7 @@ public final class SpoiledKeys implements Encodable {
                 case STORED_ERROR -> FeatureLevel.V0_3;
                 case REJECTED, OPERATOR -> FeatureLevel.V0_4;
                 case UNPROVABLE -> FeatureLevel.V0_7;
+                case REPLAYED -> FeatureLevel.V0_8;
             };
         }
     }
@@ -62,8 +65,8 @@ public final class SpoiledKeys implements Encodable {
         }
 
         private boolean isStale(long nowMs) {
-            return notedMs
-                    < nowMs - (cause() == Cause.OPERATOR || cause() == Cause.UNPROVABLE ? KEEP_WORD_MS : KEEP_MS);
+            boolean isBrief = cause() == Cause.STORED_ERROR || cause() == Cause.REJECTED;
+            return notedMs < nowMs - (isBrief ? KEEP_MS : KEEP_WORD_MS);
         }
     }
 
@@ -76,6 +79,7 @@ public final class SpoiledKeys implements Encodable {
     private final SequencedMap<OperationRef, Wait> words = new LinkedHashMap<>();
 
     private final SequencedMap<OperationRef, Wait> awaitingWords = new LinkedHashMap<>();
+    private final SequencedMap<OperationRef, Wait> replayed = new LinkedHashMap<>();
 
     public static Command note(OperationRef ref, Cause cause, long leftMs) {
         return note(ref, (long) cause.ordinal() << TIME_BITS | leftMs);
@@ -104,6 +108,7 @@ public final class SpoiledKeys implements Encodable {
             case STORED_ERROR, REJECTED -> oldestFirst;
             case OPERATOR -> words;
             case UNPROVABLE -> awaitingWords;
+            case REPLAYED -> replayed;
         };
     }
 
@@ -116,6 +121,11 @@ public final class SpoiledKeys implements Encodable {
         return wait == null || wait.isStale(nowMs) ? null : wait;
     }
 
+    /** See {@link Cause#REPLAYED}. */
+    public boolean hasReplayedError(OperationRef ref) {
+        return replayed.containsKey(ref);
+    }
+
     @Override
     public void write(Encoder out) {
         write(_ -> true, out);
@@ -123,7 +133,7 @@ public final class SpoiledKeys implements Encodable {
 
     /** Writes those of some checkouts, for {@link #load}. */
     public void write(Predicate<String> owners, Encoder out) {
-        List<Map.Entry<OperationRef, Wait>> entries = Stream.of(oldestFirst, words, awaitingWords)
+        List<Map.Entry<OperationRef, Wait>> entries = Stream.of(oldestFirst, words, awaitingWords, replayed)
                 .flatMap(table -> table.entrySet().stream())
                 .filter(entry -> owners.test(entry.getKey().owner()))
                 .toList();

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.engine.shard.ShardKinds;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
@@ -223,7 +222,6 @@ class RepeatedRunTest {
 
     /** The first making left a stored error under the key, for another amount. */
     @Test
-    @ExpectedToFail(value = "remade-payment-sticks-on-stored-500", withExceptions = AssertionError.class)
     void itsPayoutEndsThoughItsKeyIsRejectedAndOneCopyIsLost() {
         shop.sell("first", "a");
         shop.backUp();
@@ -249,6 +247,26 @@ class RepeatedRunTest {
                         .path("status")
                         .asString())
                 .isEqualTo("completed");
+    }
+
+    @Test
+    void andIsPaidWhereThatKeyCanBeClosed() {
+        shop.world.gateway().showClosing();
+        shop.sell("first", "a");
+        shop.backUp();
+        shop.sell("lost", "a");
+        shop.world.gateway().setWeather(Weather.parse("{\"error_500_before\": 1}"));
+        shop.world.gateway().intercept(request -> request.target().equals("/v1/keys/close") ? Shop.DOWN : null);
+        run("monday");
+        shop.restoreAndPromote();
+        shop.world.gateway().setWeather(Weather.INSTANT);
+        shop.world.gateway().intercept(_ -> null);
+        shop.steps.resume("{}");
+
+        run("monday");
+        shop.world.time().passMs(20_000);
+
+        assertThat(summaryOf("monday")).isEqualTo("completed, having paid 1000");
     }
 
     @Test

@@ -139,7 +139,7 @@ class QuietStripeTest {
         assertPaidOnce(world, paths);
     }
 
-    /** The copy that learns of the stored error is a replay, so the operator's word needn't outwait it. */
+    /** A copy that is held up can only meet the stored error, so the operator's word needn't outwait it. */
     @Test
     void aStoredErrorThatIsMetLongAfterARestartStillEndsInTheMinute() {
         World world = found(1, DAY_MS);
@@ -160,6 +160,19 @@ class QuietStripeTest {
         failTheFirstOf(world, "transfers");
         time.passMs(23_000);
         assertThat(statusOf(world, "/v1/checkouts/c/refunds/r")).isEqualTo("failed");
+    }
+
+    @Test
+    void andALaterLeaderOutwaitsNoCopyOfThatKey() {
+        World world = found(1, DAY_MS);
+        List<String> paths = storeErrors(world, DAY_MS);
+        time.passMs(10_000);
+        world.machines().forEach(Machine::kill);
+        world.machines().forEach(Machine::start);
+        time.passMs(10_000);
+        failTheFirstOf(world, "transfers");
+        time.passMs(6000);
+        assertThat(paths).map(path -> statusOf(world, path)).containsExactly("failed", "pending");
     }
 
     private static void failTheFirstOf(World world, String kind) {

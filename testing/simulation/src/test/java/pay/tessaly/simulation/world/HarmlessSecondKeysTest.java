@@ -9,16 +9,12 @@ import org.junit.jupiter.params.provider.CsvSource;
 import pay.tessaly.engine.gateway.GatewayProfile;
 import pay.tessaly.engine.json.Json;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
-import pay.tessaly.gatewaysimulator.model.OperationStatus;
 import pay.tessaly.gatewaysimulator.model.OperationType;
 import pay.tessaly.http.Request;
 import tools.jackson.databind.JsonNode;
 
 /** At a gateway that closes no keys, a checkout waits for an operator only if its call could pay twice. */
 class HarmlessSecondKeysTest extends DoubtWorld {
-    private static final String ONE_LEG = """
-            {"shopper": "u", "currency": "USD", "payment_method": "tok", "legs": [{"seller": "a", "amount": 900}]}""";
-
     private JsonNode reversal = Json.MAPPER.missingNode();
 
     @Test
@@ -33,28 +29,23 @@ class HarmlessSecondKeysTest extends DoubtWorld {
         assertThat(made(OperationType.VOID)).hasSize(1);
     }
 
-    /** The gateway completes the first key just before the second gets through, and so declines that. */
+    /** The issuer would decline a second key, and the leg would then read declined although the first takes its money. */
     @Test
-    void soDoesACaptureOfMostOfItsHold() {
+    void butNoCaptureDoesSinceItsFirstKeyMayOutlastADecline() {
         declare(NO_BOUNDS);
-        breach("\"error_completes_ms\": 4000");
-        long completedMs = time.nowMs() + 4500;
-        world.gateway().intercept(request -> {
-            if (isCapture(request) && sent("/v1/captures") == 1) {
-                weather("\"error_500_before\": 1");
-                time.afterMs(50, this::calm);
-            }
-            boolean isSecondKey = isCapture(request) && keyOf(request).endsWith(":2");
-            return isSecondKey && time.nowMs() < completedMs ? json(409, "{}") : null;
-        });
-        world.client().await("PUT", CHECKOUT, ONE_LEG);
-        time.passMs(20_000);
+        breach("\"error_completes_ms\": 20000");
+        world.client().await("PUT", CHECKOUT + "?wait=9&until=authorized", """
+                {"shopper": "u", "currency": "USD", "payment_method": "tok", "capture": "manual", "legs": [
+                 {"seller": "a", "amount": 6000}, {"seller": "b", "amount": 1000}]}""");
+        weather("\"error_500_before\": 1");
+        world.client().await("POST", CHECKOUT + "/legs/a/capture", "{}");
+        time.passMs(100);
+        weather("\"decline_capture\": 1");
+        time.passMs(15_000);
+        calm();
+        time.passMs(15_000);
 
-        assertThat(status(CHECKOUT)).isEqualTo("completed");
-        assertThat(world.gateway().operations())
-                .filteredOn(each -> each.type() == OperationType.CAPTURE && each.amount() == 900)
-                .map(OperationRecord::status)
-                .containsExactly(OperationStatus.SUCCEEDED, OperationStatus.DECLINED);
+        assertThat(world.client().get(CHECKOUT).at("/legs/0/status").asString()).isEqualTo("captured");
     }
 
     @ParameterizedTest
@@ -106,10 +97,6 @@ class HarmlessSecondKeysTest extends DoubtWorld {
                         reversal.path("reference").asString().replace(":x:", ":c:"),
                         amount,
                         reversal.path("capture").asString()));
-    }
-
-    private static boolean isCapture(Request request) {
-        return request.target().equals("/v1/captures");
     }
 
     private static String keyOf(Request request) {
