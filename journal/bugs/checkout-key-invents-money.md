@@ -15,7 +15,9 @@ The count is the one that other keys have, on the home ledger shard. Its record 
 | Count only after the order is saved | Racing orders would all pass. Not built |
 | **Count first, on one shard** | Chosen |
 
-After a restore, other keys lose their day, since their lost requests can't be counted. A shop would then be unable to sell, or to send its lost orders again. Those count again as they come back, and one that the gateway has charged is booked whatever is left.
+After a restore, other keys lose their day, since their lost requests can't be counted. A shop would then be unable to sell, or to send its lost orders again. Those count again as they come back.
+
+**Two slips,** which a model-run test of the fix pointed out. A lost order that the gateway had charged was at first let through whatever was left, but the gateway's record doesn't state an order's funding, so it could have come back with any. And a refund that got 422 used up the day. Now no refusal counts, for any key.
 
 **Cost.** A funded order of such a key takes one more read and one more write, and needs the home ledger shard. Other orders and other keys pay nothing.
 

@@ -1,7 +1,6 @@
 package pay.tessaly.api;
 
 import java.util.Objects;
-import java.util.function.Consumer;
 import pay.tessaly.base.Encodable;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.placement.Shard;
@@ -62,38 +61,6 @@ public record Allowance(Exchange exchange, Shard shard, String subject) {
     }
 
     /**
-     * The same for a shop, whose shopper can't wait for an approval. A restore doesn't take its day away, since the lost requests
-     * count again as it sends them again.
-     */
-    public void spendIfNew(Encodable find, String currency, long amount, Runnable then, Consumer<Problem> ifBeyond) {
-        Verdicts.find(exchange, shard, find, _ -> then.run(), () -> {
-            var request = SavedRequest.toCount(
-                    exchange.route().name(), exchange.target().repeatable(), currency, amount);
-            ApprovalCommand.Claim claim = claimFor(request, dailyAmountIn(currency));
-            Verdicts.writeUnless(
-                    Verdict.BEYOND_ALLOWANCE,
-                    exchange,
-                    home(exchange),
-                    PartTag.APPROVALS.address(new ApprovalCommand.Spend(claim)),
-                    _ -> {
-                        unclaimIfTurnedAway(claim);
-                        then.run();
-                    },
-                    () -> ifBeyond.accept(new Problem(
-                            403,
-                            "exceeds_daily_amount",
-                            "the platform would pay %d of this, and %s"
-                                    .formatted(
-                                            amount,
-                                            why(
-                                                    amount > claim.approvalAbove()
-                                                            ? Approval.Cause.APPROVAL_ABOVE
-                                                            : Approval.Cause.DAILY_AMOUNT,
-                                                    false)))));
-        });
-    }
-
-    /**
      * For a request whose command names the version that was just read, and that would change it.
      *
      * @param version from 1
@@ -110,7 +77,9 @@ public record Allowance(Exchange exchange, Shard shard, String subject) {
 
     private void check(String currency, long amount, long version, Runnable then) {
         Approval approval = exchange.approval();
-        if (approval == null) {
+        if (approval == null && exchange.key().scope() == Scope.CHECKOUT) {
+            spend(currency, amount, then);
+        } else if (approval == null) {
             claim(saved(currency, amount, version), then);
         } else if (approval.request().covers(currency, amount, version)) {
             var aim = new ApprovalCommand.Aim(approval.request().id(), new Making.Target(shard.id(), subject));
@@ -133,6 +102,30 @@ public record Allowance(Exchange exchange, Shard shard, String subject) {
             }
             then.run();
         });
+    }
+
+    /** A shopper can't wait for an approval. A restore doesn't take a shop's day away, since its lost requests count as it sends them again. */
+    private void spend(String currency, long amount, Runnable then) {
+        var request =
+                SavedRequest.toCount(exchange.route().name(), exchange.target().repeatable(), currency, amount);
+        ApprovalCommand.Claim claim = claimFor(request, dailyAmountIn(currency));
+        Approval.Cause cause =
+                amount > claim.approvalAbove() ? Approval.Cause.APPROVAL_ABOVE : Approval.Cause.DAILY_AMOUNT;
+        Verdicts.writeUnless(
+                Verdict.BEYOND_ALLOWANCE,
+                exchange,
+                home(exchange),
+                PartTag.APPROVALS.address(new ApprovalCommand.Spend(claim)),
+                _ -> {
+                    unclaimIfTurnedAway(claim);
+                    then.run();
+                },
+                () -> {
+                    throw new Problem(
+                            403,
+                            "exceeds_daily_amount",
+                            "the platform would pay " + amount + ", and " + why(cause, false));
+                });
     }
 
     private long dailyAmountIn(String currency) {

@@ -167,7 +167,7 @@ public final class Exchange {
         permit = given;
     }
 
-    /** Its one effect so far is taken back by this command if the rest gets 429 or 503, which can then be the answer. */
+    /** Its one effect so far is taken back by this command if the rest is refused, so that the refusal has saved nothing. */
     void undoIfTurnedAway(Shard shard, Encodable command) {
         undo = then -> reactor.router().write(shard.id(), command, answer -> {
             effects -= answer instanceof Answer.Ok ? 1 : 0;
@@ -541,7 +541,7 @@ public final class Exchange {
     private void refuse(Problem problem, Response response) {
         boolean saysNothingIsSaved = problem.status() == 429 || problem.status() == 503;
         Consumer<Runnable> undoing = undo;
-        if (effects == 1 && saysNothingIsSaved && undoing != null) {
+        if (effects == 1 && (saysNothingIsSaved || problem.status() < 500) && undoing != null) {
             undo = null;
             undoing.accept(() -> refuse(problem, response));
             return;

@@ -171,7 +171,7 @@ public final class PaymentRoutes {
 
     private static void checkFunding(Exchange exchange, SagaCall<Checkout> call, Order order, Runnable then) {
         if (Allowance.applies(exchange) && order.hasFunding()) {
-            call.spendAllowance(order.currency(), order.grossTotal() - order.cardTotal(), order.needsCard(), then);
+            call.checkAllowance(order.currency(), order.grossTotal() - order.cardTotal(), then);
         } else {
             then.run();
         }
@@ -253,12 +253,7 @@ public final class PaymentRoutes {
                     if (CheckoutLimit.legOf(checkout, asked.seller()) == 0) {
                         throw Problem.of(Verdict.SELLER_NOT_IN_CHECKOUT);
                     }
-                    String currency = checkout.order().currency();
-                    if (exchange.key().scope() == Scope.CHECKOUT && exchange.approval() == null) {
-                        call.spendAllowance(currency, goodwill, checkout.order().needsCard(), then);
-                    } else {
-                        call.checkAllowance(currency, goodwill, then);
-                    }
+                    call.checkAllowance(checkout.order().currency(), goodwill, then);
                 });
     }
 

@@ -161,24 +161,8 @@ final class SagaCall<S extends Saga> {
 
     /** See {@link Allowance#checkIfNew}. */
     void checkAllowance(String currency, long amount, Runnable then) {
-        new Allowance(exchange, shard, Saga.ownerOf(key)).checkIfNew(asItIs(), currency, amount, then);
-    }
-
-    /**
-     * See {@link Allowance#spendIfNew}.
-     *
-     * @param mayBeAtGateway if so, and a restore has lost the request, it is booked again whatever the key has left
-     */
-    void spendAllowance(String currency, long amount, boolean mayBeAtGateway, Runnable then) {
-        new Allowance(exchange, shard).spendIfNew(asItIs(), currency, amount, then, refusal -> {
-            if (!mayBeAtGateway) {
-                throw refusal;
-            }
-            rulesIfUntraced = () -> {
-                throw refusal;
-            };
-            then.run();
-        });
+        new Allowance(exchange, shard, Saga.hasOwner(key) ? Saga.ownerOf(key) : key)
+                .checkIfNew(asItIs(), currency, amount, then);
     }
 
     void write(Command command) {

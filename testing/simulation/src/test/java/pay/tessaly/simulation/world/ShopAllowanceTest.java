@@ -47,6 +47,9 @@ class ShopAllowanceTest {
     void fundingAndGoodwillShareTheDayAndCardsCostNothing() {
         assertThat(api.call(shop, funded("c", 50_000, 600)).text("status")).isEqualTo("completed");
         assertThat(api.call(shop, goodwill("r", 401)).text("code")).isEqualTo(REFUSED);
+        assertThat(api.call(shop, goodwill("q", 300).replace("'amount':300", "'amount':310,'fee':10"))
+                        .text("code"))
+                .isEqualTo("exceeds_fee");
         assertThat(api.call(shop, goodwill("r", 400)).text("status")).isEqualTo("succeeded");
 
         assertThat(api.call(shop, funded("d", 50_000, 1)).text("code")).isEqualTo(REFUSED);
