@@ -26,13 +26,13 @@ async function disputed(seller, amount) {
 
 export function staleTests() {
   test("stale: a run's approver is warned as its starter is, also of what comes while the dialog is open", async () => {
-    const legs = [{ seller: "gifted", amount: 9000, funding: [{ source: "gift", amount: 8000 }] }];
-    await sell("gifted", { currency: "ZAR", legs });
+    const legs = [{ seller: "uncovered", amount: 9000, funding: [{ source: "gift", amount: 8000 }] }];
+    await sell("uncovered", { currency: "ZAR", legs });
     const runner = await limitedKey("runner", "payouts");
     const approval = await askFor(runner, "/v1/payout-runs/short", { currency: "ZAR", minimum: 0 });
     await openApproval(/payout-runs\/short/);
     await see(/ZAR\s80\.00 must be paid in first/);
-    await sell("gifted-too", { currency: "ZAR" });
+    await sell("uncovered-too", { currency: "ZAR" });
     await agree();
     await see(/Nothing was sent, since by now ZAR\s100\.00 is what the balances/);
     await api("PUT", "/v1/payout-holds/stale", { reason: "an audit" });
