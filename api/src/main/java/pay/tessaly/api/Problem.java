@@ -185,7 +185,7 @@ public final class Problem extends RuntimeException {
             case READ_AGAIN -> unavailable("other adjustments of tax are still being posted; send it again");
             case SPREAD_OVER_GATEWAYS ->
                 unavailable(
-                        "no single gateway has this amount free now; send it again, or pay it in smaller parts or by a payout run, which divides it");
+                        "no single gateway has this amount free now, as far as the ledger shards have answered; send it again, or pay it in smaller parts or by a payout run, which divides it");
             case ALREADY_PAID, BEYOND_ALLOWANCE -> throw new IllegalArgumentException(verdict + " needs its details");
             case OK -> throw new IllegalArgumentException("not a problem");
         };

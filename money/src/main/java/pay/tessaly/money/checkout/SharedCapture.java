@@ -264,16 +264,17 @@ final class SharedCapture {
         long[] chargedBefore = byLeg(leg -> balanceOf(leg).chargedBack);
         long[] sharedBefore = byLeg(this::sumOfShares);
         List<Runnable> events = new ArrayList<>();
+        List<Integer> order = eventsInOrder();
         int dispute = 0;
         for (long amount : story()) {
             if (amount < 0) {
                 events.add(() -> winAgain(-amount));
             } else {
-                events.add(disputeAgain(dispute, amount, refunded.apply(dispute)));
+                events.add(
+                        disputeAgain(dispute, amount, refunded.apply(dispute), followedItsWin(events.size(), order)));
                 dispute++;
             }
         }
-        List<Integer> order = eventsInOrder();
         List<Long> story = story();
         List<String> booked = disputes();
         for (int leg : legs) {
@@ -295,11 +296,18 @@ final class SharedCapture {
         return more;
     }
 
-    private Runnable disputeAgain(int dispute, long amount, long[] refunded) {
+    /** Such a dispute was booked in its win's shares. The two cancel out, so it keeps those. */
+    private boolean followedItsWin(int event, List<Integer> order) {
+        int next = order.indexOf(event) + 1;
+        return next < order.size() && order.get(next) < event && story().get(order.get(next)) == -story().get(event);
+    }
+
+    private Runnable disputeAgain(int dispute, long amount, long[] refunded, boolean keepsShares) {
         Share any = share(legs[0], dispute);
         long[] unrefunded = byLeg(leg -> share(leg, dispute).unrefunded - refunded[leg]);
         long[] before = byLeg(leg -> share(leg, dispute).amount);
-        boolean isFixed = any.isMoved || Arrays.stream(legs).anyMatch(leg -> isAllocated(leg, any.dispute));
+        boolean isFixed =
+                keepsShares || any.isMoved || Arrays.stream(legs).anyMatch(leg -> isAllocated(leg, any.dispute));
         return () -> {
             long[] amounts = isFixed ? before : divideDispute(amount, leg -> unrefunded[leg], _ -> 0);
             noteDispute(any.dispute, amount, amounts, unrefunded, any.isMoved);

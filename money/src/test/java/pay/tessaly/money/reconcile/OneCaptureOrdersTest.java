@@ -83,6 +83,16 @@ class OneCaptureOrdersTest {
     }
 
     @Test
+    void aDisputeKeepsTheSharesOfTheWinThatOvertookIt() {
+        ReconciledShop shop = play(null, List.of("w1000", "refund"));
+        shop.settle(Kind.REFUND, "r", Result.SUCCEEDED);
+        play(shop, "d1000");
+
+        assertThat(Desk.open(shop.shard().show(DisputeShares.key("c", "d1000"))).list(LegShare::read))
+                .containsExactly(new LegShare("a", 100), new LegShare("b", 900));
+    }
+
+    @Test
     void whatIsUndoneLeavesTheReserveItsShare() {
         List<String> rules = List.of("sale<release", "sale<refund", "refund<failed");
         for (List<String> events : Orders.of("sale release refund failed d4000 w4000", rules)) {
