@@ -38,8 +38,8 @@ code of its day. [The manual](../docs/README.md) describes the present, and [Arc
 
 | Subject | Entries |
 | --- | --- |
-| Tests | [The simulation](simulation.md), [its seeds before 0.7.0](seeds-0.7.md), [scripts for Raft's rules](raft-stories.md), [the audit](audit.md), [sharing it](shared-audit.md), [instruments](instruments.md), [the harness](test-harness.md), [steady tests](steady-tests.md), [the independent check](independent-check.md), [drills](failure-drills.md), [power cuts](power-cuts.md), [one machine's limit](whole-machine.md), [tracing](tracing.md), [long sales](rounds-and-padding.md) |
-| Reviews | [Of the design](design-review.md), [before the first release](review.md), [names and modules](names-and-modules.md), [the class path and settings](class-path-and-settings.md), the release checks of [0.5](release-check-0.5.md), [0.6](release-check-0.6.md) and [0.7](release-check-0.7.md) |
+| Tests | [The simulation](simulation.md), [its seeds before 0.7.0](seeds-0.7.md), [checks that can fail](checks-that-can-fail.md), [scripts for Raft's rules](raft-stories.md), [the audit](audit.md), [sharing it](shared-audit.md), [instruments](instruments.md), [the harness](test-harness.md), [steady tests](steady-tests.md), [the independent check](independent-check.md), [drills](failure-drills.md), [power cuts](power-cuts.md), [one machine's limit](whole-machine.md), [tracing](tracing.md), [long sales](rounds-and-padding.md) |
+| Reviews | [Of the design](design-review.md), [before the first release](review.md), [names and modules](names-and-modules.md), [the class path and settings](class-path-and-settings.md), [the manual's contradictions](contradictions-of-the-manual.md), [what has no fix](limits-reread.md), [dialogs that go stale](dialogs-that-go-stale.md), the release checks of [0.5](release-check-0.5.md), [0.6](release-check-0.6.md) and [0.7](release-check-0.7.md) |
 
 ## Bugs
 

@@ -6,6 +6,8 @@
 
 **Cause.** [Such a pair is divided again](overtaking-win-misplaces-shares.md), and that went by the refunds at the time of the chargeback, which were later than the win.
 
-**Fix.** A dispute that followed its own win keeps the shares that it was booked in.
+The suite `one-capture-reconcile` showed the same after a partial win, where one cent moved between two legs with no event.
 
-**Test.** `OneCaptureOrdersTest.aDisputeKeepsTheSharesOfTheWinThatOvertookIt`.
+**Fix.** A dispute that followed its own win keeps the shares that it was booked in, and a capture's only dispute is never divided again.
+
+**Test.** `OneCaptureOrdersTest.aDisputeKeepsTheSharesOfTheWinThatOvertookIt`, and that suite.

@@ -76,13 +76,11 @@ public sealed interface ApprovalCommand extends Encodable {
     @Override
     default void write(Encoder out) {
         switch (this) {
-            case Claim claim -> {
-                claim.request.write(
+            case Claim claim ->
+                writeClaim(
+                        claim,
                         claim.attempt == 0 ? out.number(0) : out.number(6).fixed64(claim.attempt));
-                claim.requester.write(out);
-                out.number(claim.approvalAbove).number(claim.dailyAmount);
-            }
-            case Spend(Claim claim) -> claim.write(out.number(11));
+            case Spend(Claim claim) -> writeClaim(claim, out.number(11).fixed64(claim.attempt));
             case Approve(String id, Requester by) -> by.write(out.number(1).text(id));
             case Reject(String id, Requester by) -> by.write(out.number(2).text(id));
             case Reopen(String id, Requester by) -> by.write(out.number(3).text(id));
@@ -107,9 +105,15 @@ public sealed interface ApprovalCommand extends Encodable {
             case 6 -> readClaim(in.fixed64(), in);
             case 7 -> new Unclaim(SavedRequest.read(in), in.text(), in.fixed64());
             case 8 -> new InRound(in.number(), readStep(in.count(), in));
-            case 11 -> new Spend((Claim) read(in));
+            case 11 -> new Spend(readClaim(in.fixed64(), in));
             default -> readStep(tag, in);
         };
+    }
+
+    private static void writeClaim(Claim claim, Encoder out) {
+        claim.request.write(out);
+        claim.requester.write(out);
+        out.number(claim.approvalAbove).number(claim.dailyAmount);
     }
 
     private static Claim readClaim(long attempt, Decoder in) {

@@ -243,9 +243,11 @@ final class SharedCapture {
         return divideAgain(dispute -> byLeg(leg -> leg == refunded && dispute >= disputes ? card : 0), context);
     }
 
-    /** Whether a win was booked ahead of the latest dispute, and belongs after it. */
+    /** Whether a win was booked ahead of the latest dispute and belongs after it, so that it may have passed for another's. */
     boolean wasOvertaken() {
-        return story().size() < MAX_LISTED && eventsInOrder().getLast() != story().size() - 1;
+        return disputeCount() > 1
+                && story().size() < MAX_LISTED
+                && eventsInOrder().getLast() != story().size() - 1;
     }
 
     private List<Integer> eventsInOrder() {

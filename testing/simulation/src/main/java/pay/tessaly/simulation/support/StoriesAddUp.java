@@ -86,18 +86,15 @@ public record StoriesAddUp(World world) implements Scenario {
                 refunds,
                 told);
         JsonNode checkout = world.client().get("/v1/checkouts/" + id);
-        boolean isDividedAgain = checkout.has("one_capture") && hasEarlyWin(events, id);
-        long unexplained = 0;
         for (JsonNode leg : checkout.path("legs")) {
             String seller = text(leg, "seller");
             long refunded = sum(data(events, "refund.succeeded"), id, seller)
                     - sum(data(events, "refund.returned").filter(fact -> fact.has("refund")), id, seller);
             long chargedBack = sum(data(events, "chargeback.booked"), id, seller)
                     - sum(data(events, "chargeback.reversed"), id, seller);
-            unexplained += leg.path("charged_back").asLong(0) - chargedBack;
             Violation.unless(
                     leg.path("refunded").asLong(0) == refunded
-                            && (isDividedAgain || leg.path("charged_back").asLong(0) == chargedBack),
+                            && leg.path("charged_back").asLong(0) == chargedBack,
                     "%s had %d refunded and %d charged back in %s",
                     seller,
                     refunded,
@@ -106,22 +103,6 @@ public record StoriesAddUp(World world) implements Scenario {
             world.time().count("legs that showed a refund", Long.signum(refunded));
             world.time().count("legs that showed a chargeback", Long.signum(chargedBack));
         }
-        Violation.unless(unexplained == 0, "no event tells of %d that is charged back in %s", unexplained, checkout);
-    }
-
-    /** Once its chargeback comes, the legs' shares are worked out again, while each event keeps those that were booked. */
-    private static boolean hasEarlyWin(List<JsonNode> events, String checkout) {
-        long disputed = 0;
-        for (JsonNode fact : data(events, "chargeback.booked", "chargeback.reversed")
-                .filter(each -> text(each, "checkout").equals(checkout))
-                .toList()) {
-            disputed += (text(fact, "type").equals("chargeback") ? 1 : -1)
-                    * fact.path("amount").asLong();
-            if (disputed < 0) {
-                return true;
-            }
-        }
-        return false;
     }
 
     private static long sum(Stream<JsonNode> facts, String checkout, String seller) {
