@@ -450,8 +450,7 @@ final class CallSafety {
 
     /** The reference has an operation with other terms, which no copy of this call can have made. */
     private void onEarlierUseOfId() {
-        if (!(state instanceof GivenUp givenUp)
-                || (kind == OperationRef.Kind.CAPTURE && givenUp.ending() == Outcome.Result.KEY_DEAD)) {
+        if (!(state instanceof GivenUp givenUp) || (movesMoney(kind) && givenUp.ending() == Outcome.Result.KEY_DEAD)) {
             become(new RuledOut(Outcome.Result.DECLINED, withSlack(bounds.outwaitedMs())));
         } else if (awaitsOperator()) {
             become(new RuledOut(use.wasRejected() ? givenUp.ending() : Outcome.Result.DECLINED, use.lastSentMs()));

@@ -308,6 +308,18 @@ class CallSafetyTest {
         assertThat(safety.trySend(60_000)).isTrue();
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"CAPTURE", "REFUND", "PAYOUT"})
+    void aLostKeyWhoseClosingShowsAnOperationIsFollowedByNoOther(Kind kind) {
+        GatewayProfile closing = UNBOUNDED.with(Set.of(GatewayProfile.Feature.CLOSES_KEYS));
+        CallSafety safety = safety(closing, kind, Origin.NOBODY, WINDOW_MS).firstUsed();
+        safety.onSent(REJECTED, 0);
+        safety.giveUpLostKey(0);
+
+        assertThat(safety.mustClose()).isTrue();
+        assertThat(safety.onClosed(REFERENCE_TAKEN)).isEqualTo(Outcome.Result.DECLINED);
+    }
+
     @Test
     void anOperationWithOtherTermsFailsNoCallThatMayHaveMadeIt() {
         CallSafety inherited = safety(BOUNDED, Kind.PAYOUT, Origin.EARLIER_LEADER, WINDOW_MS);
