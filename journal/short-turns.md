@@ -72,7 +72,7 @@ Three one-core nodes got real orders at 26,000 a second, which is about twice th
 
 One pair proves no loss, but a change needs its gain, so it was taken out whole. Its weighing of carts wasn't compared on real nodes, and is the part most worth another try.
 
-With it, slow nodes collapsed under carts of 50 legs at 900 and then 2,250 a second. They completed 101 and 45 a second, and the audit found 2,568 payments late. The tools were saturated too, and the build without it wasn't run. Five times the capacity wasn't measured on real nodes.
+With it, slow nodes collapsed under carts of 50 legs at 900 and then 2,250 a second. They completed 101 and 45 a second, and the audit found 2,568 payments late. The tools were saturated too. The build without it [collapsed as well](bugs/slow-nodes-take-more-than-they-finish.md), and that entry also has five times the capacity on real nodes.
 
 ## Wrong guesses
 

@@ -11,6 +11,7 @@ import pay.tessaly.cluster.placement.Shard;
 import pay.tessaly.cluster.route.View;
 import pay.tessaly.engine.admission.AdmissionController;
 import pay.tessaly.engine.admission.QueueShare;
+import pay.tessaly.engine.admission.TurnLengths;
 import pay.tessaly.engine.shard.ShardKinds;
 
 /** What a node knows about the writes that it has let in. All its reactors share it. */
@@ -19,9 +20,11 @@ public final class Admissions {
     private final RecentIds orders = new RecentIds();
 
     Admissions(List<Loop> loops) {
+        var turns = new TurnLengths(loops);
         long nowMs = loops.getFirst().nowMs();
         byKind = ShardKinds.ALL.stream()
-                .collect(Collectors.toUnmodifiableMap(kind -> kind, _ -> new AdmissionController(loops.size(), nowMs)));
+                .collect(Collectors.toUnmodifiableMap(
+                        kind -> kind, _ -> new AdmissionController(loops.size(), turns::slowestMs, nowMs)));
     }
 
     /** Each route has its own, so that no flood of one kind of write shuts another out. */

@@ -31,6 +31,9 @@ public final class PendingWrites {
     /** With many shards, a few writes that come together would otherwise look like a queue. */
     private static final int MIN_ROOM = 32;
 
+    /** What is left of that at a node without {@linkplain SpareTime credit}. */
+    private static final int ROOM_TO_SHOW_A_PACE = 4;
+
     /** Two thirds of a checkout's cost come a second after it is saved, so under overload a surge is felt too late. */
     private static final double MAX_RISE = 1.25;
 
@@ -61,10 +64,13 @@ public final class PendingWrites {
     private final Map<String, QueueShare> sharesByKind = new ConcurrentHashMap<>();
     private final List<QueueShare> shares = new CopyOnWriteArrayList<>();
     private volatile double expectedPerS;
+    private double credit = 1;
+    private boolean hasSpareTime;
     private int waiting;
     private double riseTokens;
     private long updatedMs;
     private long electedMs = Long.MIN_VALUE;
+    private long slowMs = Long.MIN_VALUE;
 
     /** The quickest recent save. */
     private double baselineMs = UNKNOWN_BASELINE_MS;
@@ -106,9 +112,24 @@ public final class PendingWrites {
         expectedPerS = perS;
     }
 
+    synchronized void heed(SpareTime node) {
+        credit = node.credit();
+        hasSpareTime = node.isAmple();
+    }
+
+    /** Whether it has just been overloaded, or had a slow answer. */
+    synchronized boolean isStrainedAt(long nowMs) {
+        return nowMs - STALL_MS < (isOverloaded() ? updatedMs : slowMs);
+    }
+
     /** It leaves the queue as it is, since the time since its last use would otherwise count as a silence. */
     synchronized double savesPerS(long nowMs) {
         return saves.perS() * Math.exp((double) Math.min(0, updatedMs - nowMs) / PACE_WINDOW_MS);
+    }
+
+    /** Over half a minute, which no stall lowers by much. */
+    synchronized double usualPerS() {
+        return usual.perS();
     }
 
     synchronized boolean hasRoom(long nowMs) {
@@ -151,6 +172,7 @@ public final class PendingWrites {
         if (tookMs > STALL_MS + 2 * baselineMs) {
             startOverload();
         }
+        slowMs = tookMs > STALL_MS / 2 ? updatedMs : slowMs;
         progressMs = updatedMs;
         if (--waiting < room()) {
             fullSinceMs = NEVER;
@@ -184,8 +206,9 @@ public final class PendingWrites {
             noteSlack(elapsedMs);
             longestSilenceMs = Math.clamp(
                     Math.max(longestSilenceMs - PATIENCE_FALL * elapsedMs, (double) (nowMs - progressMs)), 0, STALL_MS);
-            // Under overload no save is quick. But if refusing only lowers the pace, the delay wasn't a queue.
-            if (!isOverloaded() || saves.perS() < (1 - OVERLOAD_SHARE) * usual.perS()) {
+            // Under overload no save is quick.
+            // But if the node has time to spare, or refusing only lowers the pace, the delay isn't a queue.
+            if (!isOverloaded() || hasSpareTime || saves.perS() < (1 - OVERLOAD_SHARE) * usual.perS()) {
                 baselineMs = Math.min(MAX_BASELINE_MS, baselineMs + BASELINE_RISE * elapsedMs);
             }
         }
@@ -204,7 +227,8 @@ public final class PendingWrites {
     }
 
     private void noteSlack(long elapsedMs) {
-        if (waiting > room() / 2) {
+        // At a node that has lost its credit, a gap may be only one of its own turns.
+        if (waiting > room() / 2 || credit < 0.5) {
             pressedMs = updatedMs;
         } else if (updatedMs - pressedMs >= TARGET_DELAY_MS) {
             refused.set(0);
@@ -230,7 +254,7 @@ public final class PendingWrites {
     }
 
     private double pacePerS() {
-        return Math.max(Math.max(minPacePerS, expectedPerS), saves.perS());
+        return Math.max(Math.max(credit * minPacePerS, expectedPerS), saves.perS());
     }
 
     /**
@@ -242,6 +266,8 @@ public final class PendingWrites {
      */
     private double room() {
         double batchesMs = TARGET_DELAY_MS * (1 - refused.perS() / pacePerS());
-        return Math.max(MIN_ROOM, pacePerS() * (TARGET_DELAY_MS + Math.max(baselineMs, batchesMs)) / 1000);
+        return Math.max(
+                Math.max(ROOM_TO_SHOW_A_PACE, credit * MIN_ROOM),
+                pacePerS() * (TARGET_DELAY_MS + Math.max(baselineMs, batchesMs)) / 1000);
     }
 }

@@ -19,7 +19,7 @@ final class ClusterModel {
 
     private record Save(PendingWrites queue, long sentMs, long doneMs) {}
 
-    private final AdmissionController admission = new AdmissionController(REACTORS, 0);
+    private final AdmissionController admission = new AdmissionController(REACTORS, _ -> this.turnMs, 0);
     private final Random random = new Random(1);
     private final PriorityQueue<Save> saves = new PriorityQueue<>(Comparator.comparingLong(Save::doneMs));
     private final ArrayDeque<Long> capturesAtMs = new ArrayDeque<>();
@@ -33,6 +33,9 @@ final class ClusterModel {
     private boolean toOwners;
     private int ledShard;
     private double busyUntilMs;
+    private double turnMs = 1;
+    private long turnBeganMs;
+    private double turnEndsMs;
     private long electedMs = Long.MIN_VALUE;
     private long nowMs;
 
@@ -94,6 +97,7 @@ final class ClusterModel {
         long acceptedLater = 0;
         for (long startMs = nowMs; nowMs < startMs + forMs; nowMs++) {
             finishSaves(tookMs);
+            timeTurn();
             if (pauseMs > 0 && random.nextInt(1000) == 0) {
                 stall(pauseMs);
             }
@@ -144,6 +148,16 @@ final class ClusterModel {
         while (!capturesAtMs.isEmpty() && capturesAtMs.element() <= nowMs) {
             capturesAtMs.remove();
             work(2 * checkoutMs / 3);
+        }
+    }
+
+    /** A turn takes the work that was waiting when it began. The mean is that of {@link TurnLengths}. */
+    private void timeTurn() {
+        if (nowMs >= turnEndsMs) {
+            double tookMs = Math.max(1, nowMs - turnBeganMs);
+            turnMs *= Math.pow(tookMs / turnMs, Math.min(50, tookMs) / 500);
+            turnBeganMs = nowMs;
+            turnEndsMs = busyUntilMs;
         }
     }
 

@@ -3,7 +3,8 @@ package pay.tessaly.engine.admission;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A checkout's whole wait on nodes that are short of CPU, in the virtual time of a {@link LoopModel}. */
 class FullLoopTest {
@@ -23,11 +24,25 @@ class FullLoopTest {
         assertThat(node.offer(0.8, 10_000).refusedShare()).isZero();
     }
 
+    /** Such a node finishes 110 orders a second, and could save many times as many. */
     @Test
-    @ExpectedToFail(value = "slower-disk-keeps-an-overload-alive", withExceptions = AssertionError.class)
-    void refusalsEndThoughTheDiskHasSlowed() {
+    void aSlowNodeWithLargeOrdersTakesNoMoreThanItFinishes() {
+        LoopModel node = new LoopModel(1000, 400, 8000);
+        node.offer(0.7, 15_000);
+        node.offer(5, 20_000);
+        LoopModel.Result lasting = node.offer(5, 20_000);
+
+        assertThat(lasting.addedP99Ms()).isLessThan(6000);
+        assertThat(lasting.finishedPerS()).isGreaterThan(0.9 * node.capacityPerS());
+        node.offer(0.7, 15_000);
+        assertThat(node.offer(0.7, 10_000).refusedShare()).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {70, 80})
+    void refusalsEndThoughTheDiskHasSlowed(int diskMs) {
         LoopModel node = selling(0.7);
-        node.slowDiskTo(80);
+        node.slowDiskTo(diskMs);
         node.offer(2, 30_000);
         node.offer(0.8, 8000);
 

@@ -29,7 +29,8 @@ final class LoopModel implements Loop {
     private final PriorityQueue<Task> tasks =
             new PriorityQueue<>(Comparator.comparingDouble(Task::atUs).thenComparingLong(Task::number));
     private final Random random = new Random(1);
-    private final AdmissionController admission = new AdmissionController(1, 0);
+    private final AdmissionController admission =
+            new AdmissionController(1, new TurnLengths(List.of(this))::slowestMs, 0);
     private final List<Double> addedMs = new ArrayList<>();
     private final double turnUs;
     private final double saveUs;

@@ -164,7 +164,7 @@ class PendingWritesTest {
 
     @Test
     void aShardWithoutALeaderTakesNoRoomFromAnother() {
-        AdmissionController admission = new AdmissionController(4, 0);
+        AdmissionController admission = new AdmissionController(4, _ -> 1, 0);
         int taken = 0;
         while (admission.queueOf(1, false, 2, 0).admits(0)) {
             admission.queueOf(1, false, 2, 0).sent();
