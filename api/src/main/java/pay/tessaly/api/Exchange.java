@@ -538,7 +538,7 @@ public final class Exchange {
         return Era.mayBeBeforeLoss(placement(), request.headers().get(Problem.ERA_HEADER));
     }
 
-    private void refuse(Problem problem, Response response) {
+    void refuse(Problem problem, Response response) {
         boolean saysNothingIsSaved = problem.status() == 429 || problem.status() == 503;
         Consumer<Runnable> undoing = undo;
         if (effects == 1 && (saysNothingIsSaved || problem.status() < 500) && undoing != null) {

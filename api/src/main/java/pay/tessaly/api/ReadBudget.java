@@ -47,6 +47,7 @@ final class ReadBudget {
     private final Executor writer;
     private final Map<Integer, ReadWindow> windows = new HashMap<>();
     private final ArrayDeque<Reservation> waiting = new ArrayDeque<>();
+    private final SingleReads singleReads = new SingleReads();
     private int reservedRows;
     private int readers;
 
@@ -83,6 +84,10 @@ final class ReadBudget {
             readers++;
             loop.execute(next.start);
         }
+    }
+
+    SingleReads singleReads() {
+        return singleReads;
     }
 
     ReadWindow windowOf(int shard) {

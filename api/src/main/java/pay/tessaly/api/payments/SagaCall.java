@@ -12,6 +12,7 @@ import pay.tessaly.api.Exchange;
 import pay.tessaly.api.Problem;
 import pay.tessaly.api.Requesters;
 import pay.tessaly.api.RulesForNew;
+import pay.tessaly.api.SingleReads;
 import pay.tessaly.base.Decoder;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.cluster.host.Loop;
@@ -219,7 +220,7 @@ final class SagaCall<S extends Saga> {
     }
 
     void read() {
-        exchange.read(shard, asItIs(), this::onSaga);
+        SingleReads.read(exchange, shard, asItIs(), this::onSaga);
     }
 
     /** Whether its write is known to be saved, or never to be. */
