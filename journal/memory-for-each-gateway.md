@@ -27,6 +27,6 @@ The parts are a quarter of each limit in all. With two gateways, orders are take
 
 ## What is still shared
 
-- The 8% for refunds, the 13% for payouts, and the cap of 100,000 open checkouts on a shard.
+- The cap of 100,000 open checkouts on a shard. [Refunds and payouts have parts too](bugs/one-gateway-fills-the-room-for-transfers.md).
 - A new leader doesn't count the voids that it inherits as being timed out. They count in the shard's and the gateway's bytes.
 - A checkout from before 0.5 has no gateway recorded, and counts for the first.

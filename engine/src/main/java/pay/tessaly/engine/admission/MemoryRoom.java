@@ -18,7 +18,7 @@ import pay.tessaly.money.saga.SagaStateMachine;
  * take}, so one that is in memory never has to wait for more. The shares leave nearly half of a node's heap for its logs, its calls, a shard
  * that is being loaded, and the collector.
  *
- * <p>A gateway that is down keeps its checkouts in memory for as long as that lasts. So a part of each limit is set aside for each of the
+ * <p>A gateway that is down keeps its sagas in memory for as long as that lasts. So a part of each limit is set aside for each of the
  * other gateways, whose work goes on within it.
  */
 public final class MemoryRoom {
@@ -96,19 +96,44 @@ public final class MemoryRoom {
         }
     }
 
+    /** Checkouts, or refunds and payouts. */
+    private final class Kind {
+        private final SagaBytes bytes;
+        final Pool all;
+
+        /** By place. Its uncommitted work is that which was admitted once the common room was full. */
+        private final List<Pool> ownParts = new ArrayList<>();
+
+        /** The least that it has had since the term began or the heap last shrank. So much may be due to a larger limit. */
+        long inheritedBytes;
+
+        Kind(SagaBytes bytes) {
+            this.bytes = bytes;
+            all = new Pool(bytes::all);
+        }
+
+        void noteInherited(boolean hasShrunk) {
+            inheritedBytes = hasShrunk ? bytes.all() : Math.min(inheritedBytes, bytes.all());
+        }
+
+        Pool ownPartAt(int place) {
+            while (ownParts.size() <= place) {
+                int next = ownParts.size();
+                ownParts.add(new Pool(() -> bytes.at(next)));
+            }
+            return ownParts.get(place);
+        }
+    }
+
     private final Loop loop;
     private final Leader leader;
     private final LongSupplier heap;
-    private final Pool checkouts;
-    private final Pool transfers;
-    private final SagaBytes checkoutBytes;
+    private final Kind checkouts;
+    private final Kind transfers;
     private final Supplier<List<GatewayBudget>> gatewaysNow;
 
-    /** By place. Its uncommitted work is that which was admitted once the common room was full. */
-    private final List<Pool> ownParts = new ArrayList<>();
-
     private List<GatewayBudget> gateways = List.of();
-    private long heapBytes;
+    private long heapBytes = Long.MAX_VALUE;
     private long heapDueMs = Long.MIN_VALUE;
 
     /**
@@ -125,9 +150,8 @@ public final class MemoryRoom {
         this.leader = leader;
         this.heap = heap;
         gatewaysNow = gateways;
-        checkoutBytes = sagas.bytesOfCheckouts();
-        checkouts = new Pool(checkoutBytes::all);
-        transfers = new Pool(sagas::mostBytesOfTransfers);
+        checkouts = new Kind(sagas.bytesOfCheckouts());
+        transfers = new Kind(sagas.bytesOfTransfers());
     }
 
     /** @param gateway null if the work may go to any */
@@ -143,14 +167,16 @@ public final class MemoryRoom {
     /** Whether checkouts, or refunds, have half of what new ones may fill. */
     public boolean isHalfFull() {
         refresh();
-        return !checkouts.hasRoom(commonLimit(Work.CHECKOUT) / 2) || !transfers.hasRoom(commonLimit(Work.REFUND) / 2);
+        return !checkouts.all.hasRoom(commonLimit(Work.CHECKOUT) / 2)
+                || !transfers.all.hasRoom(commonLimit(Work.REFUND) / 2);
     }
 
     /** For a command that wakes checkouts at this gateway. It is applied later, so it must take its limits along. */
     public SagaBytes.Limits limitsFor(Work work, int place) {
         refresh();
         return new SagaBytes.Limits(
-                checkouts.lessUncommitted(commonLimit(work)), ownPartAt(place).lessUncommitted(ownLimit(work)));
+                checkouts.all.lessUncommitted(commonLimit(work)),
+                checkouts.ownPartAt(place).lessUncommitted(ownLimit(work)));
     }
 
     /** What the checkouts of one gateway may take while they are being timed out. */
@@ -180,21 +206,32 @@ public final class MemoryRoom {
     private void refresh() {
         if (loop.recentMs() >= heapDueMs) {
             heapDueMs = loop.recentMs() + HEAP_AGE_MS;
+            long formerBytes = heapBytes;
             heapBytes = heap.getAsLong();
+            checkouts.noteInherited(heapBytes < formerBytes);
+            transfers.noteInherited(heapBytes < formerBytes);
             gateways = gatewaysNow.get();
         }
     }
 
     private long commonLimit(Work work) {
-        long limit = (long) (shareOf(work) * heapBytes);
-        return gateways.size() == 1 || poolOf(work) == transfers
-                ? limit
-                : limit - (gateways.size() - 1) * ownBytes(work);
+        return (long) (shareOf(work) * heapBytes) - setAside(work);
     }
 
-    /** The parts add up to no more than the last limit, unless checkouts have moved or the heap has shrunk. */
+    /**
+     * The parts add up to no more than the last limit, unless sagas change gateways and so free their parts, which must not go on without end.
+     * But a gateway keeps its part beside what another has from a larger limit.
+     */
     private long ownLimit(Work work) {
-        return checkouts.hasRoom((long) (FOR_CANCELS * heapBytes)) ? ownBytes(work) : 0;
+        Kind kind = kindOf(work);
+        Work last = kind == checkouts ? Work.CANCEL : work == Work.RUN ? Work.PAYOUT : work;
+        long mostBytes = Math.max(commonLimit(last), kind.inheritedBytes) + setAside(last);
+        return kind.all.hasRoom(mostBytes) ? ownBytes(work) : 0;
+    }
+
+    /** For all gateways but one. */
+    private long setAside(Work work) {
+        return (gateways.size() - 1) * ownBytes(work);
     }
 
     private long ownBytes(Work work) {
@@ -202,19 +239,15 @@ public final class MemoryRoom {
     }
 
     private @Nullable Pool ownPart(Work work, @Nullable GatewayBudget gateway) {
-        int place = gateway == null || poolOf(work) == transfers ? -1 : gateways.indexOf(gateway);
-        return place < 0 ? null : ownPartAt(place);
-    }
-
-    private Pool ownPartAt(int place) {
-        while (ownParts.size() <= place) {
-            int next = ownParts.size();
-            ownParts.add(new Pool(() -> checkoutBytes.at(next)));
-        }
-        return ownParts.get(place);
+        int place = gateway == null ? -1 : gateways.indexOf(gateway);
+        return place < 0 ? null : kindOf(work).ownPartAt(place);
     }
 
     private Pool poolOf(Work work) {
+        return kindOf(work).all;
+    }
+
+    private Kind kindOf(Work work) {
         return work == Work.REFUND || work == Work.PAYOUT || work == Work.RUN ? transfers : checkouts;
     }
 

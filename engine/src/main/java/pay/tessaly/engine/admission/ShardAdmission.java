@@ -190,7 +190,7 @@ public final class ShardAdmission {
 
     /** The same, for a run's payouts, which are new work. */
     public int takeSpareForRun(List<GatewayBudget> gateways, int wanted) {
-        return whyFull(Work.RUN, null) == null
+        return whyFull(Work.RUN, gateways.size() == 1 ? gateways.getFirst() : null) == null
                         && !leader.gate().isBehind()
                         && LostCommits.refusalIfPossible(leader) == null
                 ? takeSpare(gateways, Work.RUN, wanted)

@@ -386,10 +386,9 @@ public final class Checkout implements Saga {
         return awaitsShopper() || awaitsMethod();
     }
 
-    /** One that has no gateway recorded counts for the first. Unless a release before 0.5 made it, that is where it is. */
     @Override
     public int place() {
-        return Math.max(steps.gateway.number() - 1, 0);
+        return steps.gateway.placeInMemory();
     }
 
     @Override

@@ -380,8 +380,8 @@ public final class Orchestrator implements SagaStateMachine, Part {
     }
 
     @Override
-    public long mostBytesOfTransfers() {
-        return refunds.mostBytes();
+    public SagaBytes bytesOfTransfers() {
+        return refunds.bytes();
     }
 
     public Collection<Refund> openRefunds() {

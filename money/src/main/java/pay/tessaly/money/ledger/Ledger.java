@@ -38,6 +38,7 @@ import pay.tessaly.money.saga.Origin;
 import pay.tessaly.money.saga.Outcome;
 import pay.tessaly.money.saga.Reply;
 import pay.tessaly.money.saga.Saga;
+import pay.tessaly.money.saga.SagaBytes;
 import pay.tessaly.money.saga.SagaStateMachine;
 import pay.tessaly.money.saga.Sagas;
 import pay.tessaly.money.saga.SpoiledKeys;
@@ -440,8 +441,8 @@ public final class Ledger implements SagaStateMachine, Part, Payer {
     }
 
     @Override
-    public long mostBytesOfTransfers() {
-        return payouts.mostBytes();
+    public SagaBytes bytesOfTransfers() {
+        return payouts.bytes();
     }
 
     @Override

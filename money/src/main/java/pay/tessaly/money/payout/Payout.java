@@ -113,7 +113,7 @@ public final class Payout extends OneStepSaga {
             if (draws.size() > 1 || !choice.shortfall(draws).isEmpty()) {
                 return false;
             }
-            gateway = draws.getFirst().gateway();
+            changeGateway(draws.getFirst().gateway());
         }
         reserve(journal);
         forEachOpenCall(effects::opened);
@@ -135,7 +135,7 @@ public final class Payout extends OneStepSaga {
     /** Only while it is pending, after a restore: the lost cluster had asked that gateway for it. */
     public void moveTo(GatewayNumber other, Journal journal) {
         journal.gatewayFunds().send(gateway, seller, currency, -amount);
-        gateway = other;
+        changeGateway(other);
         journal.gatewayFunds().send(gateway, seller, currency, amount);
     }
 

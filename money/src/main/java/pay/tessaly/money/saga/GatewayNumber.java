@@ -31,6 +31,11 @@ public record GatewayNumber(int number) {
         return number != 0;
     }
 
+    /** See {@link Saga#place}. One that isn't recorded counts for the first. Unless a release before 0.5 made it, that is where it is. */
+    public int placeInMemory() {
+        return Math.max(number - 1, 0);
+    }
+
     /**
      * Its place in the list, from 0.
      *

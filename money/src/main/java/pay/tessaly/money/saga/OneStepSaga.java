@@ -11,12 +11,17 @@ public abstract class OneStepSaga implements Saga {
     /** Its texts are in its objects, in its entries and in an image. */
     private static final int COPIES = 3;
 
+    private static final int UNMOVED = -1;
+
     protected final long createdAtMs;
     protected Step step = new Step();
     protected GatewayNumber gateway = GatewayNumber.BY_HASH;
     protected long finishedAtMs = FinishTime.UNKNOWN;
 
     private int mostBytes;
+
+    /** Where its store counts it, if it has changed gateways since. */
+    private int formerPlace = UNMOVED;
 
     protected OneStepSaga(long createdAtMs) {
         this.createdAtMs = createdAtMs;
@@ -33,6 +38,23 @@ public abstract class OneStepSaga implements Saga {
             mostBytes = OBJECT_BYTES + COPIES * toBytes().length;
         }
         return mostBytes;
+    }
+
+    @Override
+    public int place() {
+        return gateway.placeInMemory();
+    }
+
+    @Override
+    public int takeFormerPlace() {
+        int former = formerPlace == UNMOVED ? place() : formerPlace;
+        formerPlace = UNMOVED;
+        return former;
+    }
+
+    protected void changeGateway(GatewayNumber other) {
+        formerPlace = takeFormerPlace();
+        gateway = other;
     }
 
     /** Its creation. */

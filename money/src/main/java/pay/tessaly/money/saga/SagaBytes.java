@@ -29,7 +29,7 @@ public final class SagaBytes {
         return new Limits(Math.min(limits.allBytes, all + moreBytes), Math.min(limits.ownBytes, at(place) + moreBytes));
     }
 
-    void add(int place, long bytes) {
+    public void add(int place, long bytes) {
         if (place >= byPlace.length) {
             byPlace = Arrays.copyOf(byPlace, place + 1);
         }

@@ -31,8 +31,8 @@ public interface SagaStateMachine {
         return new SagaBytes();
     }
 
-    /** See {@link Sagas#mostBytes}. It is that of its refunds or payouts. */
-    long mostBytesOfTransfers();
+    /** Those of its refunds or payouts. */
+    SagaBytes bytesOfTransfers();
 
     SpoiledKeys spoiledKeys();
 }

@@ -150,12 +150,7 @@ public final class Sagas<S extends Saga> implements Encodable {
         return active.size() + packed.size();
     }
 
-    /** The sum of {@link Saga#mostBytes}, without the parked ones. */
-    public long mostBytes() {
-        return bytes.all();
-    }
-
-    /** It follows every change. */
+    /** It follows every change, and leaves the parked ones out. */
     public SagaBytes bytes() {
         return bytes;
     }
