@@ -46,6 +46,22 @@ We had guessed that taking over was the whole of it. The log of long turns found
 
 `slow-gateway-node-down` at 10,000 a second on three cores didn't collapse. It had at most 176 unknown outcomes, a clean audit, and every payment final 20 s after the heal. It missed the last window's p99, with 408 ms against 250, on nodes that were 93 to 99% busy.
 
+## At the sale's full rate
+
+Both workloads with a backlog and failing nodes ran at 25,000 a second on 12 cores of a machine with 32. The first run is of fb25bd036, alone on it, and the others are of 8234ab24f, beside a second cluster. *Waited* is the time that all 32 CPUs waited for their host, in seconds.
+
+| Workload | Waited | Verdict | Last payment final after the heal, s | Submit p99 around the faults, ms | Most unknown outcomes |
+| --- | --- | --- | --- | --- | --- |
+| `slow-gateway-node-down.json` | 3 | Pass | 21.7 | 57 | 399 |
+| | 19 | Pass | 21.8 | 118 | 384 |
+| | 656 | Pass | 21.5 | 84 | 414 |
+| | 7 | Pass | 20.3 | 127 | 392 |
+| `brownout-with-node-faults.json` | 1,619 | Pass | 31.1 | 316 | 138,939 |
+| | 134 | Pass | 31.4 | 203 | 126,119 |
+| | 1,589 | None, since our own time limit ended its audit | | | |
+
+Release 0.7.0 had 574,000 unknown outcomes in the first. It refuses most orders while the gateway is slow, so its node is killed at about the limit on open calls. Each brownout still logged a few dozen turns of over 100 ms, most of them in a replica's tick.
+
 ## Finding the rest
 
 A real node's `LongTurns` looks at each loop from another thread, so it also sees the sockets' work, and costs the loop one store a turn. It goes by CPU time, since a starved process has no task to blame.
