@@ -143,7 +143,7 @@ public final class PerLeg implements Encodable {
 
     /**
      * Whether a leg's capture must be refused, since the order's one capture couldn't be made if no other leg shipped. Legs that are
-     * chargeable only together are let through, or none of them could go first.
+     * chargeable only together are let through, or none of them could go first, unless that would spoil a sum that is chargeable.
      */
     public static boolean isUnchargeable(Checkout checkout, String seller, LegTerms asked, LongPredicate canCapture) {
         CheckoutSteps steps = checkout.steps();
@@ -161,7 +161,8 @@ public final class PerLeg implements Encodable {
                 .filter(each -> !each.seller().equals(leg.seller()) && each.card() > 0)
                 .mapToLong(Order.Leg::card)
                 .toArray();
-        return LongStream.of(others).anyMatch(other -> canCapture.test(shipped + other))
+        return canCapture.test(shipped)
+                || LongStream.of(others).anyMatch(other -> canCapture.test(shipped + other))
                 || !canCapture.test(shipped + card + LongStream.of(others).sum());
     }
 

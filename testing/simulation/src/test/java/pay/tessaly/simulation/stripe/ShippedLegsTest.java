@@ -3,6 +3,7 @@ package pay.tessaly.simulation.stripe;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.Locale;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.simulation.world.Machine;
@@ -18,20 +19,26 @@ class ShippedLegsTest {
     private final World world =
             new World(time, Shape.small(time).withNodes(3, 0).withReplicas(3, 3).withShards(1, 1));
 
-    ShippedLegsTest() {
+    private String currency = "USD";
+
+    /** The order's currency is the account's default one. */
+    private void foundAndOrder(String legs) {
         world.gateway().playStripe();
+        world.gateway()
+                .setTerms(
+                        "{\"currencies\": [\"%s\"], \"hold_ms\": 240000}".formatted(currency.toLowerCase(Locale.ROOT)));
         world.found();
-        world.gateway().setTerms("{\"hold_ms\": 240000}");
+        order(ORDER, legs);
     }
 
     private String order(String path, String legs) {
         String order =
-                "{'shopper': 'u', 'currency': 'USD', 'capture': 'manual', 'payment_method': 'pm_once', 'legs': [%s]}";
+                "{'shopper': 'u', 'currency': '%s', 'capture': 'manual', 'payment_method': 'pm_once', 'legs': [%s]}";
         return world.client()
                 .await(
                         "PUT",
                         path + "?wait=9&until=authorized",
-                        order.formatted(legs).replace('\'', '"'))
+                        order.formatted(currency, legs).replace('\'', '"'))
                 .text("status");
     }
 
@@ -49,7 +56,7 @@ class ShippedLegsTest {
 
     @Test
     void aLegIsRefusedUntilTheShippedSumIsEnoughToCharge() {
-        order(ORDER, """
+        foundAndOrder("""
                 {'seller': 'a', 'amount': 9000, 'funding': [{'source': 'gifts', 'amount': 8970}]},
                 {'seller': 'b', 'amount': 5000}, {'seller': 'c', 'amount': 700}""");
         assertThat(end("a", "capture", "{}")).isEqualTo("not_chargeable");
@@ -62,12 +69,21 @@ class ShippedLegsTest {
 
     @Test
     void legsThatAreEnoughOnlyTogetherAreNot() {
-        order(ORDER, "{'seller': 'a', 'amount': 30}, {'seller': 'b', 'amount': 30}, {'seller': 'c', 'amount': 30}");
+        foundAndOrder("{'seller': 'a', 'amount': 30}, {'seller': 'b', 'amount': 30}, {'seller': 'c', 'amount': 30}");
         assertThat(end("a", "cancel", "")).isEmpty();
         assertThat(end("b", "capture", "{\"amount\": 19}")).isEqualTo("not_chargeable");
         assertThat(end("b", "capture", "{}")).isEmpty();
         assertThat(end("c", "capture", "{}")).isEmpty();
         assertThat(statuses()).containsExactly("canceled", "captured", "captured");
+    }
+
+    @Test
+    void butNoFractionIsAddedToASumThatCanBeCharged() {
+        currency = "KWD";
+        foundAndOrder(
+                "{'seller': 'a', 'amount': 90000}, {'seller': 'b', 'amount': 1005}, {'seller': 'c', 'amount': 1005}");
+        assertThat(end("a", "capture", "{}")).isEmpty();
+        assertThat(end("b", "capture", "{}")).isEqualTo("not_chargeable");
     }
 
     @Test
@@ -88,7 +104,7 @@ class ShippedLegsTest {
     }
 
     private void shipAndOutlastTheHold() {
-        order(ORDER, "{'seller': 'a', 'amount': 900}, {'seller': 'b', 'amount': 5000}");
+        foundAndOrder("{'seller': 'a', 'amount': 900}, {'seller': 'b', 'amount': 5000}");
         end("a", "capture", "{}");
         world.machines().forEach(Machine::kill);
         time.passMs(250_000);
