@@ -15,13 +15,17 @@ first pause, and then a page for each 100 transactions.
 | --- | --- |
 | The founding waits until the balance stands still | An account in use could never get a cluster |
 | Divide the list at the second of the balance | A second has many transactions, and any of them may be on either side |
+| Correct it while the account is busy, leaving the reading's own seconds open | The error is then those seconds' transactions, which is about what the founding left |
 | Correct it at the first pause | Chosen, and the only one built |
+
+At first the correction also took in any reserve that Stripe held before the pause, since reserves have no rows. A transaction now says
+what it reserved, which costs nothing.
 
 ## What is left
 
 - The books keep the founding's error until that pause, and an account that is always busy has none. `FoundingTest.andBeforeIt` is expected to fail.
-- By the code, the correction also takes in a reserve that Stripe holds or frees before the pause, since reserves have no rows. So it does
-  a transaction that is still unlisted after those six seconds, which then counts twice in the clearing account.
+- By the code, the correction takes in a transaction that is still unlisted after those six seconds, which then counts twice in the clearing
+  account. Money that was in a reserve at the founding is in no balance that we read, and so is left out.
 - An account with no money and no listed transaction of the last five minutes isn't checked.
 
-`FoundingTest.anAccountInUseIsRightAfterItsFirstPause` and `earlierMoneyCountsInEveryCurrency` show the fix.
+`FoundingTest.anAccountInUseIsRightAfterItsFirstPause`, `aReserveThatIsHeldBeforeTheCheckIsNoCorrection` and `earlierMoneyCountsInEveryCurrency` show the fix.

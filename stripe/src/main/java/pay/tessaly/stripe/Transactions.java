@@ -94,11 +94,14 @@ record Transactions(Api api) {
         if (isOurs && !OF_RESERVES.contains(typeOf(transaction))) {
             rows.add(mainRow(transaction, original));
         }
+        List<Transaction.Row> reserved = isOurs && rows.isEmpty()
+                ? List.of(new Transaction.Row(id, "bank_transfer", "", "", currency, Amounts.in(transaction, "amount")))
+                : List.of();
         if (isOurs && fee != 0) {
             rows.add(new Transaction.Row(
                     id + ":fee", fee > 0 ? "fee" : "fee_reversal", "", "", currency, Math.abs(fee)));
         }
-        return new Transaction(id, transaction.path("created").asLong(0), rows);
+        return new Transaction(id, transaction.path("created").asLong(0), rows, reserved);
     }
 
     private static Transaction.Row mainRow(JsonNode transaction, JsonNode original) {

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import pay.tessaly.base.Evicted;
 import pay.tessaly.cluster.host.Loop;
 import pay.tessaly.cluster.statemachine.Leader;
@@ -114,7 +115,8 @@ final class OpeningCheck {
     private void compare(Map<String, Long> amounts, long toS, Connector.Page page) {
         if (Evicted.interrupts(() -> page.transactions().stream()
                 .filter(each -> !log.has(OpeningBalance.markOf(each)))
-                .forEach(each -> each.rows().forEach(row -> takeOff(row, amounts))))) {
+                .flatMap(each -> Stream.concat(each.rows().stream(), each.reserved().stream()))
+                .forEach(row -> takeOff(row, amounts)))) {
             watchLater();
         } else if (page.next().isEmpty()) {
             long sinceS = log.sinceS();

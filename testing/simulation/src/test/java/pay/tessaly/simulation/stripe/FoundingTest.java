@@ -93,6 +93,16 @@ class FoundingTest {
         assertThat(clearing("CHF")).isEqualTo(7000);
     }
 
+    @Test
+    void aReserveThatIsHeldBeforeTheCheckIsNoCorrection() {
+        world.gateway().setTerms("{\"reserve_bps\": 1000}");
+        move("USD", 7000);
+        time.passMs(5000);
+        foundAndSell();
+        refreshFor(15);
+        assertThat(clearing("USD")).isEqualTo(7000 + NET);
+    }
+
     private void foundWhileInUse() {
         world.gateway().setTerms("{\"late_rows\": 1, \"late_row_ms\": 3000}");
         keepMoving();
