@@ -7,6 +7,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.simulation.world.Machine;
 import pay.tessaly.simulation.world.Shape;
 import pay.tessaly.simulation.world.Timeline;
@@ -89,6 +90,17 @@ class WaitingRunTest {
         time.passMs(35_000);
         assertThat(world.client().get("/v1/payout-runs").findValuesAsString("schedule"))
                 .hasSize(3);
+    }
+
+    @Test
+    @ExpectedToFail(value = "later-runs-wait-behind-a-large-seller", withExceptions = AssertionError.class)
+    void aLaterRunPaysAvailableMoneyWhileAnEarlierOneWaits() {
+        world.gateway().setTerms("{\"pending_ms\": 0}");
+        sell("small0", 1000);
+        world.gateway().setTerms("{\"pending_ms\": %d}".formatted(PENDING_MS));
+        call("PUT", "/v1/payout-runs/next", "{'currency':'USD'}");
+        time.passMs(20_000);
+        assertThat(summaryOf("next")).isEqualTo("completed, paid 900, declined 0");
     }
 
     @Test
