@@ -34,7 +34,7 @@ it would enter.
 
 Stripe's list is newest first and has no sequence, and a transaction can show up late. The log numbers them as they are
 found. One reader stays a second or two behind the present. Four more go over the same times after 6 s, 90 s, 15 minutes
-and 25 hours. A transaction that is later still is never found, and its break stays open.
+and 25 hours. Release 0.8 [added four more](bugs/row-after-the-last-sweep-is-missed.md).
 
 It lives on the first checkout shard. Every shard keeps a position in it, so a backup must copy it last, and the ledger
 must be copied before the checkouts.
@@ -146,7 +146,7 @@ Our first guess was that the refunds waited for an operator who never came. The 
 
 ### The runs
 
-We wanted three passes of three for each workload, and **didn't get them**. These are all the runs at d7bcafe5, the last code.
+For release 0.7 we wanted three passes of three for each workload, and **didn't get them**. These are all the runs at d7bcafe5, its last code.
 
 | Workload | Beside it | Result | All final after |
 | --- | --- | --- | --- |
@@ -181,3 +181,26 @@ These runs came before. `once` held in each that finished. We stopped four more,
 **That stall is untraced.** From 234 s to about 365 s, the cluster accepted almost nothing, but for a flood about every 37 s.
 The gateway's budget seemed to stay low. It began as the neighbouring run started its audit. It didn't come back in the next
 brownout, in two simulations, or in a shorter run at 400 a second.
+
+### The runs of release 0.8
+
+Each workload passed three times of three at 8cece364d, with `--stripe-unlimited --base 2000`. They ran on an otherwise idle 32-vCPU EPYC. The
+brownout had 16 CPUs, and the other two had the other 16 in turn. The JVM options were those above, with `-Xmx2200m` for the nodes.
+
+| Workload | All final after | Cores used | Other figures |
+| --- | --- | --- | --- |
+| `faults.json` | 24.7, 18.3 and 20.0 s | 7.3 to 7.8 | Every window accepted all. The operator failed 420 to 436 calls |
+| `marketplace.json` | 23.2, 25.5 and 24.8 s | 8.7 to 8.9 | Likewise, with 1,365 to 1,377 calls |
+| `brownout.json` | 42.5, 40.2 and 41.6 s | 4.9 to 5.3 | 71% completed during it. Submit p99 26 to 31 ms, read p99 28 to 32 ms |
+
+The CPUs waited 642, 8 and 36 s for their host in the three rounds. [The end of the operator's wait](bugs/stored-error-refund-misses-the-minute.md)
+is what should have moved the first two, though it wasn't measured alone. The stall didn't come back. Its [likely cause](bugs/brief-refusals-stop-all-payments.md)
+is fixed, but the one run that showed it was never traced.
+
+These are all the other runs, each of `marketplace.json`. None passed.
+
+| Code | Rate and CPUs | Result |
+| --- | --- | --- |
+| fb25bd036, twice side by side, with 479 s of waiting for the host | 2,000 on 16 each | 119 and 117 were late, and some hadn't ended by the audit. `meaning` broke 32 and 37 times, and they accepted 85% and 90%. We kept only their summaries, and didn't trace them |
+| fb25bd036 | 2,000 on 5, of a busy host | Overloaded from its first second. It accepted 24% to 42%, and refused legs' captures for over a minute. `once`, `durable` and `clearing` held |
+| 80eb2de5d, with the first fix of that wait | 600 on 5, of which it used 4.6 | 22 were up to 3.7 s late, which led to the second fix. `overdraft` broke twice, both for an order with a late refund |
