@@ -229,6 +229,18 @@ record Intents(Api api) {
         });
     }
 
+    /** A void's labels go first, so it exists only once its intent has ended too. */
+    void readVoid(String id, Consumer<Operation> then) {
+        read(id, intent -> {
+            String reference = Labels.VOID.reference(intent.json());
+            if (!reference.isEmpty() && (intent.isCanceled() || intent.isCaptured())) {
+                then.accept(intent.voided(reference, Labels.VOID.metadata(intent.json())));
+            } else {
+                api.errand().fail(Failure.NO_SUCH_OPERATION);
+            }
+        });
+    }
+
     void readCharge(String id, Consumer<Intent> then) {
         api.get(
                 "charges/" + id,

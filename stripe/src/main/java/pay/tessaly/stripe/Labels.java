@@ -6,6 +6,7 @@ import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.util.HexFormat;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import pay.tessaly.engine.connector.Connector.Order;
 import tools.jackson.databind.JsonNode;
@@ -17,6 +18,11 @@ enum Labels {
     VOID("tpay_void_");
 
     private static final String REFERENCE = "reference";
+    static final String SELLER = "seller";
+
+    /** The connector adds these, so they are no part of an operation's metadata. */
+    private static final Set<String> OF_CONNECTOR = Set.of(REFERENCE, SELLER, Intent.CHALLENGEABLE);
+
     private static final int GROUP_BYTES = 16;
 
     private final String prefix;
@@ -57,7 +63,7 @@ enum Labels {
                 found.put(name.substring(prefix.length()), value.asString(""));
             }
         });
-        found.remove(REFERENCE);
+        found.keySet().removeAll(OF_CONNECTOR);
         return found;
     }
 

@@ -24,7 +24,7 @@ record Outflows(Api api) {
                 .with("currency", order.currency().toLowerCase(Locale.ROOT))
                 .with("destination", order.destination())
                 .with("transfer_group", Labels.groupOf(order.reference()))
-                .with(Labels.OWN.field("seller"), order.subject());
+                .with(Labels.OWN.field(Labels.SELLER), order.subject());
         pay(order, "transfer", form, Outflows::transferIn, then);
     }
 

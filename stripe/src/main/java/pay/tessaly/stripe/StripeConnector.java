@@ -136,6 +136,11 @@ public final class StripeConnector implements Connector {
     public void read(Errand errand, String id, Consumer<Operation> then) {
         var api = new Api(errand);
         var intents = new Intents(api);
+        String hold = id.replaceFirst(Intent.VOID_SUFFIX + '$', "");
+        if (!hold.equals(id) && Api.isId(hold)) {
+            intents.readVoid(hold, then);
+            return;
+        }
         switch (Api.isId(id) ? id.substring(0, id.indexOf('_')) : "") {
             case "pi" -> intents.read(id, intent -> intents.showHold(intent, then));
             case "ch", "py" ->

@@ -114,7 +114,7 @@ record ProtocolChecks(Adapter adapter, Sandbox sandbox) {
     }
 
     /** The copies race, as those of two leaders do. One more comes after them. */
-    private void race(int call) {
+    void race(int call) {
         Adapter.eventually("a key that stored no error", () -> {
             Order order = sandbox.order(call, adapter);
             List<Response> answers = Parallel.times(COPIES, () -> adapter.send(order));

@@ -115,7 +115,10 @@ final class BuiltInAdapter implements HttpGateway.Endpoint {
             if (movesMoney) {
                 connector.hint(reactor, true);
             }
-            then.accept(json(connector.sealed(made)::write));
+            boolean isUndecided =
+                    made.state() instanceof Operation.Pending || made.state() instanceof Operation.Challenged;
+            then.accept(
+                    new Response(isUndecided ? 202 : 200, Headers.JSON, Json.object(connector.sealed(made)::write)));
         };
         if (order.type().isEmpty()) {
             errand.fail(Failure.NO_SUCH_OPERATION);

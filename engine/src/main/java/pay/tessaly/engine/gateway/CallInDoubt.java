@@ -187,8 +187,8 @@ final class CallInDoubt {
     }
 
     /**
-     * A lost run is made again under its id, and so meets its old keys with other amounts. Only a closing shows that one made nothing. Otherwise the payout fails, and a further copy could only go
-     * unanswered and so leave it to an operator.
+     * A lost run is made again under its id, and so meets its old keys with other amounts. Only a closing shows that one made nothing.
+     * Otherwise the payout fails, and a further copy could only go unanswered and so leave it to an operator.
      */
     private void giveUpKeyOfLostRun(long nowMs) {
         if (scheduler.gateway().profile().has(GatewayProfile.Feature.CLOSES_KEYS)) {
