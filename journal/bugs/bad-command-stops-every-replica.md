@@ -25,4 +25,13 @@ The directory's state is small and immutable. So its leader now applies each cal
 A skip that all the replicas agree on, each going back to its checkpoint first, does no better. In one history no build ever read the command. In another the leader applied it and answered, all lost power before they wrote again, and they start on a build that misreads it.
 The disks are the same in both, and a skip loses a confirmed write in the second. Only the leader that proposed it, in the same run, knows that nobody was answered, and it can't know that each follower fails as well. A void that only that leader may write was not built. Followers would have to take back a command that they may have applied, and the shard would still halt if that leader died first, or if only a replay failed.
 
+**The void, designed for 0.8 and again not built.** It can be made safe. It must follow the bad entry in the same term, so that no leader has answered from that entry, and no replica may apply the entry before it knows whether a void has committed.
+But it doesn't keep the shard going:
+
+- Each void throws the state away, since the command may have changed it. Every replica then loads its checkpoint and replays its log, and the shard serves nobody meanwhile.
+- A leader derives its own commands from that state: a call's outcome, a timeout, the ledger's acknowledgement. The state is the same after the void, so the same command comes again at once. A caller's comes again too, since callers repeat what gets no answer.
+- To end that loop, the command would have to be barred for good. Its payment then never ends though money has moved, or its outbox stays unposted, and only a fixed build mends either.
+
+So the void would trade a halt that names its cause for a shard that reloads without end. It would also add a look ahead to every reader of a log: replays, splits, restores and standbys. This is reasoning, and was not measured.
+
 `FailingStateMachineTest.theShardGoesOn` is expected to fail, and `butNotWithoutACommandThatAnEarlierRunHasConfirmed` is the other history.

@@ -13,7 +13,7 @@ We first kept the usual window of 32 for them, which left a run of 200 waiting f
 With any limit on connections, a run of that many delays the next event. Without a limit, a stuck receiver would take every socket of the node, and stop payments.
 So 32 first tries in a row that hang on one shard still delay the next by up to 15 s, and each further 128 by as much again.
 
-**What failed in 0.8.** We let new events go on at ten a second once a full window had had no answer for a second, without waiting for the first timeout (the commit "Try sending on beside a full window of webhooks that has stalled").
+**What failed in 0.8.** We let new events go on at ten a second once a full window had had no answer for a second, without waiting for the first timeout (8ac80e73c).
 Until then, a receiver that only pauses looks just the same. One simulated run of each, with one shard:
 
 | Receiver | As it is | Sending on |
