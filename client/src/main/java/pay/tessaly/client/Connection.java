@@ -21,6 +21,7 @@ import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import javax.net.ssl.SSLHandshakeException;
 import pay.tessaly.client.TessalyException.OutcomeUnknown;
@@ -47,6 +48,7 @@ public final class Connection implements AutoCloseable {
     private final Era era;
     private final Retries retries;
     private final HttpClient http;
+    private final Function<URI, HttpRequest.Builder> requests;
 
     public Connection(List<URI> urls, String key, Retries retries) {
         this(urls, key, retries, HttpClient.newBuilder());
@@ -54,6 +56,16 @@ public final class Connection implements AutoCloseable {
 
     /** @param http may carry an {@code SSLContext} that trusts a private authority, or a proxy */
     public Connection(List<URI> urls, String key, Retries retries, HttpClient.Builder http) {
+        this(urls, key, retries, http, HttpRequest::newBuilder);
+    }
+
+    /** @param requests begins each request to a URL, as with a header for a proxy */
+    public Connection(
+            List<URI> urls,
+            String key,
+            Retries retries,
+            HttpClient.Builder http,
+            Function<URI, HttpRequest.Builder> requests) {
         // The JDK's own complaint about a bad header would quote the key.
         if (!key.matches("[!-~]([ -~]*[!-~])?")) {
             throw new IllegalArgumentException("the key must be printable ASCII, with no white space around it");
@@ -63,6 +75,7 @@ public final class Connection implements AutoCloseable {
         actor = "";
         era = Era.FIRST;
         this.retries = retries;
+        this.requests = requests;
         this.http = http.version(HttpClient.Version.HTTP_1_1)
                 .connectTimeout(CONNECT_TIMEOUT)
                 .build();
@@ -75,6 +88,7 @@ public final class Connection implements AutoCloseable {
         this.actor = actor;
         retries = shared.retries;
         http = shared.http;
+        requests = shared.requests;
     }
 
     /**
@@ -275,7 +289,7 @@ public final class Connection implements AutoCloseable {
     }
 
     private HttpRequest.Builder authorized(String url) throws UnknownHostException {
-        return HttpRequest.newBuilder(NodeUrls.toCall(url)).header("Authorization", "Bearer " + key);
+        return requests.apply(NodeUrls.toCall(url)).header("Authorization", "Bearer " + key);
     }
 
     /** The request's own timeout ends with the headers, so a body that stalls needs this one. */

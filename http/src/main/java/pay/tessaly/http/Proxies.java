@@ -89,12 +89,13 @@ public final class Proxies extends ProxySelector {
      *
      * @throws IllegalArgumentException if the proxy is unusable
      */
-    public static HttpRequest.Builder address(HttpRequest.Builder request, URI url) {
+    public static HttpRequest.Builder requestTo(URI url) {
+        HttpRequest.Builder request = HttpRequest.newBuilder(url);
         ProxyServer proxy = toward(url);
         if (proxy != null && proxy.login() != null) {
             request.header("Proxy-Authorization", proxy.login().header());
         }
-        return request.uri(url);
+        return request;
     }
 
     @Override

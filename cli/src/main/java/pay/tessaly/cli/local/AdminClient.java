@@ -3,7 +3,6 @@ package pay.tessaly.cli.local;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
-import java.net.UnknownHostException;
 import java.net.http.HttpClient;
 import java.net.http.HttpHeaders;
 import java.net.http.HttpRequest;
@@ -109,13 +108,14 @@ public final class AdminClient {
 
     private Answer attempt(CallMarks marks, String method, String path, String json, Consumer<byte[]> onBytes)
             throws InterruptedException {
-        HttpRequest.Builder request = marks.addTo(HttpRequest.newBuilder())
-                .timeout(TIMEOUT)
-                .header("Authorization", "Bearer " + key)
-                .header("Content-Type", "application/json")
-                .method(method, json.isEmpty() ? BodyPublishers.noBody() : BodyPublishers.ofString(json));
         try {
-            HttpResponse<byte[]> response = http().send(addressed(request, path), BodyHandlers.ofByteArray());
+            HttpRequest request = marks.addTo(requestTo(NodeUrls.toCall(base + path)))
+                    .timeout(TIMEOUT)
+                    .header("Authorization", "Bearer " + key)
+                    .header("Content-Type", "application/json")
+                    .method(method, json.isEmpty() ? BodyPublishers.noBody() : BodyPublishers.ofString(json))
+                    .build();
+            HttpResponse<byte[]> response = http().send(request, BodyHandlers.ofByteArray());
             if (response.statusCode() == 200
                     && response.headers().allValues("content-type").contains("application/octet-stream")
                     && path.contains("format=binary")) {
@@ -138,12 +138,12 @@ public final class AdminClient {
         }
     }
 
-    private HttpRequest addressed(HttpRequest.Builder request, String path) throws UnknownHostException {
-        URI target = NodeUrls.toCall(base + path);
+    /** How every command begins a request to a node. */
+    public static HttpRequest.Builder requestTo(URI target) {
         try {
-            return Proxies.address(request, target).build();
+            return Proxies.requestTo(target);
         } catch (IllegalArgumentException unusable) {
-            throw new CommandFailure(url + " can't be called: " + unusable.getMessage(), unusable);
+            throw new CommandFailure(target.getAuthority() + " can't be called: " + unusable.getMessage(), unusable);
         }
     }
 

@@ -1,6 +1,7 @@
 package pay.tessaly.cli.remote;
 
 import java.net.URI;
+import java.net.http.HttpClient;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -41,13 +42,17 @@ public final class NodeAccess {
     public Remote connect() {
         try {
             Destination destination = destination();
-            Connection connection = new Connection(destination.urls(), destination.key(), RETRIES)
+            Connection connection = open(destination.urls(), destination.key())
                     .actingFor(variable("TPAY_ACTOR").orElse(""));
             OPENED.add(connection);
             return new Remote(connection);
         } catch (IllegalArgumentException e) {
             throw CommandFailure.misuse(String.valueOf(e.getMessage()));
         }
+    }
+
+    static Connection open(List<URI> urls, String key) {
+        return new Connection(urls, key, RETRIES, HttpClient.newBuilder(), AdminClient::requestTo);
     }
 
     /** For the end of a command. The JVM would wait 300 ms at its exit for the thread of any HTTP client that is still open. */

@@ -48,8 +48,8 @@ final class StripeAccess implements Closeable {
      * @param note what the transcript says of it
      */
     CompletableFuture<HttpResponse<String>> send(String target, String idempotencyKey, String form, String note) {
-        HttpRequest.Builder request = Proxies.address(
-                        HttpRequest.newBuilder(), URI.create(url.toString().replaceFirst("/+$", "") + target))
+        HttpRequest.Builder request = Proxies.requestTo(
+                        URI.create(url.toString().replaceFirst("/+$", "") + target))
                 .timeout(TIMEOUT)
                 .header("Authorization", "Bearer " + key)
                 .header("Stripe-Version", StripeSettings.API_VERSION);

@@ -26,6 +26,7 @@ import pay.tessaly.gatewaysimulator.model.FeedBreak;
 import pay.tessaly.gatewaysimulator.model.GatewayStats;
 import pay.tessaly.gatewaysimulator.model.OperationRecord;
 import pay.tessaly.gatewaysimulator.model.Schedule;
+import pay.tessaly.http.Proxies;
 
 /** A blocking client of one simulated gateway's control API. Failures are {@link UncheckedIOException}s. */
 public final class GatewayControl implements AutoCloseable {
@@ -149,7 +150,7 @@ public final class GatewayControl implements AutoCloseable {
 
     private CompletableFuture<HttpResponse<byte[]>> sendBody(
             String method, String target, HttpRequest.BodyPublisher body) {
-        var request = HttpRequest.newBuilder(URI.create(base + target))
+        var request = Proxies.requestTo(URI.create(base + target))
                 .timeout(TIMEOUT)
                 .header("authorization", "Bearer " + key)
                 .method(method, body);
