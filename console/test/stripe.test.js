@@ -2,6 +2,7 @@
 
 import assert from "node:assert/strict";
 import { test } from "node:test";
+import { askFor, openApproval } from "./approvers.js";
 import { agree, api, base, key, page, press, review, see, sell, simulate, startWith, until, visit } from "./browser.js";
 
 startWith("--stripe");
@@ -75,6 +76,21 @@ test("stripe: a capture that fails afterwards fails all of its legs", async () =
   assert.equal(await page.getByRole("row", { name: /Failed later.*None/ }).count(), 2);
   await visit("checkouts?find=bouncer");
   await page.getByRole("row", { name: /\$0\.00.*Failed later bounced/ }).waitFor();
+});
+
+test("stripe: the approver of a chargeback's new shares reads them beside the present ones", async () => {
+  await sell("shared", { payment_method: "tok_visa", legs: ["p", "q"].map((seller) => ({ seller, amount: 1000 })) });
+  await simulate("chargebacks", { operation: (await captureOf("shared")).gateway_operation, amount: 800 });
+  const { late_facts } = await until("/v1/late-facts?order=newest&type=chargeback", (list) => list.late_facts.length);
+  const path = `/v1/late-facts/${late_facts[0].id}/shares`;
+  const limited = await api("POST", "/v1/keys", { name: "divider", scope: "adjustments", daily_amount: { USD: 1 } });
+  const legs = Object.entries({ p: 700, q: 100 }).map(([seller, amount]) => ({ seller, amount }));
+  await askFor(limited.key, path, { legs });
+  await openApproval(/Division of a chargeback/);
+  await see("is divided anew: p $7.00, q $1.00. It is now: p $4.00, q $4.00");
+  await press("Approve $8.00");
+  await see("The request is approved and made");
+  assert.deepEqual((await api("GET", path)).legs, legs);
 });
 
 test("stripe: the sandbox offers only cards that do what they say", async () => {

@@ -13,4 +13,4 @@ doesn't name its seller, and no call reads one late fact. So the dialog looks am
 
 **Cost.** One to five more reads when the dialog opens, and again when it is confirmed.
 
-**Test.** `console/test/stale.js`: the approvers of a take-over, a remittance and a break.
+**Test.** `console/test/stale.js`: the approvers of a take-over, a remittance and a break. `stripe.test.js` has the shares.
