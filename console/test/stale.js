@@ -43,6 +43,21 @@ export function staleTests() {
     await api("DELETE", "/v1/payout-holds/stale");
   });
 
+  test("stale: a payout's approver is told that it would overdraw the gateway, or fail", async () => {
+    const legs = [{ seller: "couponed", amount: 9000, funding: [{ source: "gift", amount: 8000 }] }];
+    await sell("couponed", { currency: "ZAR", legs });
+    const clerk = await limitedKey("overdrawer", "payouts");
+    const approval = await askFor(clerk, "/v1/sellers/couponed/payouts/all", { currency: "ZAR", amount: 9000 });
+    await openApproval(/Payout for couponed/);
+    await see("This payout overdraws the gateway");
+    await api("PUT", "/v1/checkouts/couponed/refunds/r?wait=60", { seller: "couponed", amount: 900 });
+    await until("/v1/sellers/couponed/balances", ({ balances }) => balances[0].payable === 8100);
+    await agree();
+    await see(/Nothing was sent, since by now it is asked for, but only ZAR\s81\.00 is left/);
+    await press("Close");
+    assert.equal((await api("POST", `/v1/approvals/${approval}/reject`)).status, "rejected");
+  });
+
   test("stale: an approved refund is divided as its approver last read", async () => {
     await sellFunded("halved");
     const body = { seller: "halved", amount: 40_000, platform_share: 200 };

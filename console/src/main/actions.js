@@ -67,7 +67,7 @@ export const refundOutcome = (checkout, seller, sent) =>
   );
 
 /** The payable balance, less what the seller must keep. @type {(seller: string, currency: string) => Promise<Amount>} */
-async function readFree(seller, currency) {
+export async function readFree(seller, currency) {
   /** @type {{balance: Amount}} */
   const account = await get(url`/v1/accounts/seller:${seller}:payable?currency=${currency}`);
   const free = BigInt(account.balance) - BigInt((await readSettings(seller))?.keep[currency] ?? 0);
@@ -263,19 +263,25 @@ export function signal({ id, legs, total, currency }, action) {
 export const SHORT_OF_FUNDS =
   "The gateway holds less than the sellers are due, as it does after coupons and gift cards.";
 
+/** What the gateways hold, or 0 if they are overdrawn. @type {(currency: string) => Promise<Amount>} */
+export async function readCover(currency) {
+  /** @type {{available: Amount}} */
+  const { available } = await get(url`/v1/payout-run-preview?currency=${currency}`);
+  return available > 0 ? available : 0;
+}
+
+export const COVER_UNREAD = "What the gateway holds can't be read now";
+
 /** Fills itself if the gateways can't pay this much. @type {(amount: Amount, currency: string) => Element} */
 function coverNotice(amount, currency) {
   const place = h("div");
   const fill = async () => {
-    /** @type {{available: Amount}} */
-    const { available: held } = await get(url`/v1/payout-run-preview?currency=${currency}`);
-    if (amount > 0 && held < amount) {
-      place.append(
-        notice("warn", `A payout above ${money(held > 0 ? held : 0, currency)} overdraws the gateway`, SHORT_OF_FUNDS),
-      );
+    const held = await readCover(currency);
+    if (held < amount) {
+      place.append(notice("warn", `A payout above ${money(held, currency)} overdraws the gateway`, SHORT_OF_FUNDS));
     }
   };
-  fill().catch(() => place.append(notice("warn", "What the gateway holds can't be read now")));
+  fill().catch(() => place.append(notice("warn", COVER_UNREAD)));
   return place;
 }
 

@@ -1,7 +1,8 @@
 // What a request that awaits approval would do with money now.
 
 /** @import { Effect } from "./dialog.js" */
-/** @import { Approval, Break, Party } from "./types.js" */
+/** @import { Amount, Approval, Break, Party } from "./types.js" */
+import { COVER_UNREAD, SHORT_OF_FUNDS, readCover, readFree } from "./actions.js";
 import { spelledOut } from "./amounts.js";
 import { get } from "./api.js";
 import { money } from "./format.js";
@@ -14,12 +15,28 @@ import { listed, nameOf, sharesText } from "./shares.js";
 
 /** @typedef {ReturnType<typeof subjectOf> & {amount: number, body: Record<string, any>}} Asked */
 
+/** @type {(left: Amount, currency: string) => string} */
+const wouldFail = (left, currency) => `is asked for, but only ${money(left, currency)} is left, so it would fail.`;
+
+/** @param {Asked} asked */
+async function payoutText({ seller = "", amount, currency }) {
+  const free = await readFree(seller, currency);
+  return free < amount ? wouldFail(free, currency) : `goes to the bank of ${seller}.`;
+}
+
+/** They name no balance, which would differ after every sale. @type {(asked: Asked) => Promise<Effect["warnings"]>} */
+const payoutWarnings = ({ amount, currency }) =>
+  readCover(currency).then(
+    (held) => (held < amount ? [["This payout overdraws the gateway", SHORT_OF_FUNDS]] : []),
+    () => [[COVER_UNREAD, ""]],
+  );
+
 /** @param {Asked} asked */
 async function refundText({ checkout = "", seller, amount, currency, body: { platform_share, ...body } }) {
   const leg = await readLegPreview(checkout, seller ?? body.platform, amount);
   const whom =
     leg && leg.amount < amount
-      ? `is asked for, but only ${money(leg.amount, currency)} is left, so it would fail.`
+      ? wouldFail(leg.amount, currency)
       : recipients(leg && [leg], currency) || "goes back to the shopper.";
   return `${whom}${sharesText(body, currency)} The platform bears ${money(platform_share, currency)} of it.`;
 }
@@ -54,7 +71,7 @@ async function breakText({ path, body }) {
 /** The end of a sentence that starts with the amount. @type {Record<string, (asked: Asked) => string | Promise<string>>} */
 const TEXTS = {
   Refund: refundText,
-  Payout: ({ seller }) => `goes to the bank of ${seller}.`,
+  Payout: payoutText,
   Repayment: ({ seller }) => `is booked as repaid by ${seller}.`,
   "Write-off": ({ seller }) => `of the debt of ${seller} becomes the platform's loss.`,
   Adjustment: ({ body }) => `is debited to ${body.debit}, and credited to ${body.credit}.`,
@@ -79,5 +96,6 @@ export async function readApprovalEffect(approval) {
   if (!amount) {
     return { text: "It can let any amount be paid.", verb };
   }
-  return { sum: spelledOut(amount, currency), text: (await TEXTS[kind]?.(asked)) ?? "is moved.", verb };
+  const warnings = kind === "Payout" ? await payoutWarnings(asked) : [];
+  return { sum: spelledOut(amount, currency), text: (await TEXTS[kind]?.(asked)) ?? "is moved.", verb, warnings };
 }
