@@ -6,6 +6,6 @@
 
 **Cause.** Releases waited only for the resume, and what the backup's reserve could cover didn't fall with them.
 
-**Fix.** Releases wait until the payouts open, before which nobody could be paid anyway. A release lowers what the backup's reserve covers, so a refund from a later list holds its seller.
+**Fix.** Releases wait until the payouts open, before which nobody could be paid anyway. A refund from a later list [holds its seller](second-list-draws-after-the-release.md).
 
 **Test.** `RestoredBooksTest.aShareThatFellDueIsDrawnByALostRefundOrItsSellerIsHeld`.

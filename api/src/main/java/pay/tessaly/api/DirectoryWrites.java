@@ -146,7 +146,8 @@ public record DirectoryWrites(Exchange exchange, @Nullable String subject, Strin
     }
 
     private long seenVersion() {
-        return callersVersion().orElse(exchange.placement().version());
+        return SeenVersion.toCompare(
+                exchange, callersVersion().orElse(exchange.placement().version()));
     }
 
     /** @param ifBehind gets the version that this node must have before it tries again */
@@ -168,7 +169,7 @@ public record DirectoryWrites(Exchange exchange, @Nullable String subject, Strin
                     if (!isFenced || !body.flag()) {
                         then.accept(body);
                     } else if (callersVersion().isPresent()) {
-                        throw SeenVersion.tooOld(exchange, seenVersion(), body.number());
+                        throw SeenVersion.tooOld(exchange, callersVersion().getAsLong(), body.number());
                     } else {
                         ifBehind.accept(body.number());
                     }

@@ -28,12 +28,21 @@ public final class SeenVersion {
 
     /** A lost cluster may have made the change, and its successor can't tell. So that caller is offered no version to go on with. */
     static Problem tooOld(Exchange exchange, long seen, long present) {
-        return seen != NONE_YET && Refounding.isOfLostCluster(seen, exchange.placement())
+        return isForeign(exchange, seen)
                 ? new Problem(
                         412,
                         "settings_restored",
                         "the cluster was restored since this call began, and may have made it already; read the setting, and make a new call if you still want the change")
                 : Problem.oldSettings(present);
+    }
+
+    /** Another cluster's version says nothing of this one's settings, even if it is higher. */
+    static long toCompare(Exchange exchange, long seen) {
+        return isForeign(exchange, seen) ? NONE_YET : seen;
+    }
+
+    private static boolean isForeign(Exchange exchange, long seen) {
+        return seen != NONE_YET && Refounding.isOfAnotherCluster(seen, exchange.placement());
     }
 
     public static boolean isMissing(Exchange exchange) {

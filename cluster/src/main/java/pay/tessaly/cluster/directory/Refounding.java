@@ -22,6 +22,9 @@ public final class Refounding {
     /** More than any cluster uses. A lost cluster went on from its copy, so its callers may hold any version below the next multiple. */
     private static final long VERSIONS_OF_A_CLUSTER = 1_000_000_000;
 
+    /** One copy can be restored several times, so a successor skips up to this many ranges of versions, as its random id says. */
+    private static final int MAX_RANGES_SKIPPED = 4096;
+
     private final Placement placement;
 
     /**
@@ -60,15 +63,16 @@ public final class Refounding {
                             shard.id(), shard.kind(), shard.index(), place.assignments(), place.preferred(), null);
                 })
                 .toList();
-        long version = (old.version() / VERSIONS_OF_A_CLUSTER + 1) * VERSIONS_OF_A_CLUSTER;
+        long range = old.version() / VERSIONS_OF_A_CLUSTER + 1 + Math.floorMod(clusterId, MAX_RANGES_SKIPPED);
+        long version = range * VERSIONS_OF_A_CLUSTER;
         // Founded from the start, so that nodes with empty folders count as having lost data and can't outvote a copy.
         placement = new Placement(clusterId, version, true, members, shards, settings)
                 .at(ClusterLevel.at(FeatureLevel.LATEST));
     }
 
-    /** Whether a caller got this version from a cluster that the present one has replaced. */
-    public static boolean isOfLostCluster(long version, Placement present) {
-        return version / VERSIONS_OF_A_CLUSTER < present.version() / VERSIONS_OF_A_CLUSTER;
+    /** Whether a caller got this version from another cluster than the present one. */
+    public static boolean isOfAnotherCluster(long version, Placement present) {
+        return version / VERSIONS_OF_A_CLUSTER != present.version() / VERSIONS_OF_A_CLUSTER;
     }
 
     /** As many as before, unless there are too few nodes for five. */

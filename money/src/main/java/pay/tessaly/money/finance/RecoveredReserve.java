@@ -21,6 +21,7 @@ final class RecoveredReserve implements Encodable {
     private final String key;
     private final RestoreProgress progress;
     private boolean hasLostDebitNow;
+    private boolean isRecoveredNow;
     private byte[] saved = new byte[0];
 
     /** What the backup's reserve has left once all lost debits have drawn on it. Below 0, the seller may have had a debt. */
@@ -29,6 +30,11 @@ final class RecoveredReserve implements Encodable {
     private String firstCheckout = "";
     private boolean hasSeveral;
     private boolean hasCredit;
+
+    /** These two came after the resume, and so after any refund that has yet to come back. */
+    private boolean hasNewCredit;
+
+    private boolean hasRelease;
 
     private long paidOut;
     private long held;
@@ -47,6 +53,8 @@ final class RecoveredReserve implements Encodable {
             firstCheckout = in.text();
             hasSeveral = in.flag();
             hasCredit = in.flag();
+            hasNewCredit = in.flag();
+            hasRelease = in.flag();
             paidOut = in.number();
             held = in.number();
             waiting = in.number();
@@ -59,6 +67,7 @@ final class RecoveredReserve implements Encodable {
         hasSeveral |= !firstCheckout.isEmpty() && !firstCheckout.equals(checkout);
         firstCheckout = firstCheckout.isEmpty() ? checkout : firstCheckout;
         hasCredit |= change > 0 && progress.isBeforeResume();
+        hasNewCredit |= change > 0 && !progress.isBeforeResume();
         hasLostDebitNow = change < 0 && progress.mayBringDebits();
         room += Math.min(0, change);
     }
@@ -66,11 +75,12 @@ final class RecoveredReserve implements Encodable {
     /** Follows the {@link #note} of a refund that the lost cluster had made. */
     void noteRecovered() {
         hasLostDebitNow = true;
+        isRecoveredNow = true;
     }
 
     /** A lost debit may have drawn this before its release. */
     void noteRelease(long amount) {
-        room -= Math.clamp(room, 0, amount);
+        hasRelease |= amount > 0;
     }
 
     /** For a change by hand that may have made or ended a debt. */
@@ -78,8 +88,11 @@ final class RecoveredReserve implements Encodable {
         note(NO_CHECKOUT, -Math.max(0, room) - 1);
     }
 
-    /** After the resume a credit is new, and so comes last. */
+    /** After the resume a credit is new, and so comes last unless a lost refund follows it. */
     boolean dependsOnOrder() {
+        if (isRecoveredNow && (hasRelease || (hasNewCredit && room < 0))) {
+            return true;
+        }
         return (progress.isBeforeResume() || hasLostDebitNow) && hasCredit && hasSeveral && room < 0;
     }
 
@@ -126,7 +139,9 @@ final class RecoveredReserve implements Encodable {
                 .number(room)
                 .text(firstCheckout)
                 .flag(hasSeveral)
-                .flag(hasCredit);
+                .flag(hasCredit)
+                .flag(hasNewCredit)
+                .flag(hasRelease);
         out.number(paidOut).number(held).number(waiting);
     }
 }

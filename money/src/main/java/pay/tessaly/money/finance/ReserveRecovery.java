@@ -101,7 +101,7 @@ final class ReserveRecovery {
 
     /** The lost cluster may have released by the old period what the new one still holds. */
     void noteLongerPeriod(String seller, long nowMs) {
-        if (progress.isBeforeResume()) {
+        if (progress.mayBringDebits()) {
             hold(seller, BY_RATE, nowMs);
         }
     }
@@ -122,6 +122,9 @@ final class ReserveRecovery {
     void noteRelease(LegId leg, long nowMs) {
         if (progress.isBeforeResume()) {
             noteLeg(leg, LegEvent.RELEASE, nowMs);
+        } else if (progress.isUnderWay()) {
+            // It is new, so it matters only if a lost debit follows it.
+            mark(LegEvent.RELEASE.keyOf(leg));
         }
     }
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import pay.tessaly.base.FeatureLevel;
 import pay.tessaly.money.checkout.ChargebackAllocation;
 import pay.tessaly.money.checkout.Checkout;
@@ -272,6 +273,13 @@ class OneCaptureTest {
         var next = new Movement("next", Movement.Type.CHARGEBACK, "USD", 1000, "CAPTURE-");
         assertThat(shop.books().needsFeed(next, new OperationRef(Kind.CAPTURE, "c", "", 1)))
                 .isEqualTo(isLeft);
+    }
+
+    /** It is divided by what the legs have got back, which a win that waits for the feed would change. */
+    @Test
+    @ExpectedToFail(value = "overtaken-win-divides-the-next-dispute-otherwise", withExceptions = AssertionError.class)
+    void soIsALargerOne() {
+        aDisputeThatCouldTakeAnothersWinIsLeftToTheFeed(500, true);
     }
 
     /** The two stories leave the gateway with the same record, if the refund is refused there or never sent. */

@@ -25,7 +25,8 @@ record RestoreSteps(World world) {
         Map<String, String> settings = new TreeMap<>(RestoredSettings.of(manifest));
         // As if the admin had vouched for the secret at once, so that old callbacks reach the new cluster.
         settings.keySet().removeAll(CallbackSecrets.DISTRUSTED.keySet());
-        Refounding refounding = new Refounding(old, old.clusterId() + 1, List.copyOf(members.members()), settings);
+        Refounding refounding =
+                new Refounding(old, old.clusterId() + world.time().nowMs(), List.copyOf(members.members()), settings);
         for (Machine machine : world.machines()) {
             MemoryDisk disk = MemoryDisk.spare(world.time());
             refounding.prepare(machine.name(), backup, disk);

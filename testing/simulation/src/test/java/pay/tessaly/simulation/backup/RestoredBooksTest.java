@@ -134,12 +134,49 @@ class RestoredBooksTest {
     }
 
     @Test
-    void aSellerIsHeldIfTheirReserveMayHaveBeenReleasedByAShorterPeriod() {
+    void aSellerIsHeldIfALostRefundDrawsOnANewSalesShare() {
+        setReserve(1000);
+        shop.sell("one", "a");
+        shop.backUp();
+        loseAPendingRefund();
+
+        shop.restoreAndPromote();
+        shop.steps.resumeSales("{}");
+        shop.sell("new", "a");
+        shop.steps.nameKnownGateways();
+        listThatRefund();
+
+        assertThat(holds()).singleElement().asString().contains("the order of this seller's sales and debits");
+    }
+
+    @Test
+    void soIsOneWhoseOldShareWasReleasedBeforeALaterListsRefund() {
+        require("PUT /v1/sellers/a/settings {'reserve':{'bps':10000,'hold_s':600}}");
+        shop.sell("one", "a");
+        shop.world.time().passMs(400_000);
+        shop.sell("young", "a");
+        shop.backUp();
+        loseAPendingRefund();
+        shop.world.time().passMs(230_000);
+
+        shop.restoreAndPromote();
+        resume();
+        listThatRefund();
+
+        assertThat(holds()).singleElement().asString().contains("the order of this seller's sales and debits");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aSellerIsHeldIfTheirReserveMayHaveBeenReleasedByAShorterPeriod(boolean isAfterResume) {
         require("PUT /v1/sellers/a/settings {'reserve':{'bps':5000,'hold_s':600}}");
         shop.sell("one", "a");
         shop.backUp();
 
         shop.restoreAndPromote();
+        if (isAfterResume) {
+            shop.steps.resumeSales("{}");
+        }
         setReserve(5000);
 
         assertThat(holds()).singleElement().asString().contains("before the change of their reserve");

@@ -4,7 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import pay.tessaly.http.Headers;
 import pay.tessaly.http.Request;
 import pay.tessaly.http.Response;
@@ -14,9 +15,14 @@ import pay.tessaly.simulation.world.Client;
 class VersionsAfterRestoreTest {
     private final Shop shop = new Shop();
 
-    @Test
-    void aLateCopyEndsNoPause() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aLateCopyEndsNoPause(boolean isOfAnEarlierRestore) {
         shop.backUp();
+        if (isOfAnEarlierRestore) {
+            shop.restoreAndPromote();
+            shop.steps.resume("{}");
+        }
         for (int round = 0; round < 20; round++) {
             shop.call("POST", "/v1/intake/refunds/pause", "");
             shop.call("POST", "/v1/intake/refunds/resume", "");
