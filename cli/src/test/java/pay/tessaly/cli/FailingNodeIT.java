@@ -160,7 +160,7 @@ class FailingNodeIT {
     private void onSmallDisk(int number, DiskTrial trial) throws Exception {
         LocalNode node = cluster.node(number);
         String data = node.data().toString();
-        assumeTrue(succeeds("mount", "-t", "tmpfs", "-o", "size=1g", "tmpfs", data), "may mount a small file system");
+        needs(succeeds("mount", "-t", "tmpfs", "-o", "size=1g", "tmpfs", data), "the right to mount a file system");
         try {
             node.process().kill();
             node.process().start();
@@ -221,7 +221,7 @@ class FailingNodeIT {
     @Test
     @Order(3)
     void aFailedSyncStopsTheNodeAndLosesNothing() throws Exception {
-        assumeTrue(succeeds("strace", "-V") && System.getProperty("user.name").equals("root"), "may trace a node");
+        needs(succeeds("strace", "-V") && System.getProperty("user.name").equals("root"), "strace, and root");
         ProcessHandle node = ProcessHandle.current()
                 .children()
                 .filter(child -> child.info()
@@ -262,6 +262,12 @@ class FailingNodeIT {
                             .asString())
                     .isEqualTo("completed");
         }
+    }
+
+    /** A developer's machine may lack it, and then skips the test. Where the variable {@code CI} is set, that is a failure. */
+    private static void needs(boolean isThere, String what) {
+        assumeTrue(isThere || System.getenv("CI") != null, "it needs " + what);
+        assertThat(isThere).as("it needs %s", what).isTrue();
     }
 
     private static boolean succeeds(String... command) {

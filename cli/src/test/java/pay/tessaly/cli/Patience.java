@@ -9,6 +9,10 @@ import pay.tessaly.cli.local.Founding.Call;
 /** Waits for what real processes reach only in time. A busy machine may hold an election or refuse a call at any moment. */
 final class Patience {
     private static final Duration LIMIT = Duration.ofSeconds(60);
+
+    /** Enough for a restart of every node, which refuses calls for up to 14 s. */
+    private static final Duration REFUSAL_LIMIT = Duration.ofSeconds(15);
+
     private static final Duration POLL = Duration.ofMillis(50);
 
     interface Assertions {
@@ -24,7 +28,7 @@ final class Patience {
                 assertions.run();
                 return;
             } catch (AssertionError notYet) {
-                if (isOver(startNanos)) {
+                if (isOver(startNanos, LIMIT)) {
                     throw notYet;
                 }
             }
@@ -36,7 +40,7 @@ final class Patience {
         Set<String> refusals = new LinkedHashSet<>();
         for (long startNanos = System.nanoTime(); ; Thread.sleep(POLL)) {
             Answer answer = call.send();
-            if (!isRefusal(answer) || isOver(startNanos)) {
+            if (!isRefusal(answer) || isOver(startNanos, REFUSAL_LIMIT)) {
                 if (!refusals.isEmpty()) {
                     System.out.printf(
                             "Repeated for %d ms: %s%n", (System.nanoTime() - startNanos) / 1_000_000, refusals);
@@ -51,7 +55,7 @@ final class Patience {
     static Answer finalAnswerTo(Call call) throws InterruptedException {
         for (long startNanos = System.nanoTime(); ; Thread.sleep(POLL)) {
             Answer answer = answerTo(call);
-            if (answer.status() != 202 || isOver(startNanos)) {
+            if (answer.status() != 202 || isOver(startNanos, LIMIT)) {
                 return answer;
             }
         }
@@ -62,7 +66,7 @@ final class Patience {
         return answer.isRetriable() && answer.status() != 500;
     }
 
-    private static boolean isOver(long startNanos) {
-        return System.nanoTime() - startNanos > LIMIT.toNanos();
+    private static boolean isOver(long startNanos, Duration limit) {
+        return System.nanoTime() - startNanos > limit.toNanos();
     }
 }
