@@ -112,15 +112,21 @@ and `ForgottenKeyTest` now waits for the leaders to settle. We took the form tha
 | `Fence` | It was strict again already, and fails a call that leaves over a second after its start |
 | `Flood` | Unchanged. It must exceed the leader's room to test anything, and it checks each refusal as before |
 | `LegModel` | Unchanged. After a chargeback has moved during refunds, the gateway's record no longer says which legs bore it when. Two of its checks need that |
+| `Patience` | It repeats a refusal for 15 s, and not a minute. In one run of all 35 classes on real processes it repeated none |
+| `FailingNodeIT` | All three cases ran in that run. Where `CI` is set, a missing right or tool now fails them, and `.ci/run` installs `strace` |
+| `RareSeedsTest` | **Still 30 further seeds, and not 600.** A seed of its four costly suites takes 6 to 22 s of CPU, so 600 would be hours of it. `-Dspare.seeds=600` plays them, and wasn't run |
 | Packets a checkout | [Still over 16](bugs/checkout-takes-over-16-packets.md), with a test that is expected to fail |
 
 ## New seeds
 
-Four kinds of failure were the checks' own.
+Three kinds of failure were the checks' own.
 
 | Seed | What happened | The check now |
 | --- | --- | --- |
 | `old-books` 80000003 and 80000004 | The eviction was so quick that the story stopped waiting for a release before it was due, by 0.7 s in the first | It waits until then, and allows 5 s where it allowed up to 120 |
 | `stripe-elections` 80000005 | A leader labelled a void, and died before it asked to cancel the intent. That was captured already, so the next leader rightly only refunded it. The check wanted a void | An order whose one capture was made needs none, since nothing stays held |
 | `lazy-damaged-histories` 81000002 | The check read a segment that was still being mended, and threw | That counts as not yet mended, which it must be in a minute. It was |
-| `one-capture-reconcile` 2, once `init` searched | A win came ahead of its chargeback, so the legs were [divided again](bugs/overtaking-win-misplaces-shares.md), by one cent. The check wanted each leg's events to add up, but they keep the shares that were booked | For such an order they must add up over all legs. That is less strict. No event tells of the new shares |
+
+One was the product's: in seed 2 of `one-capture-reconcile`, [a leg's events no longer added up](bugs/early-win-changes-its-disputes-shares.md). We first blamed the check and loosened it (46544c097). A second reader refused that, and mended the product.
+
+Two seeds failed on 0.7.0. That of `split-open-rows` showed [a wait that began again at each split](bugs/operators-wait-restarts-at-each-split.md). That of `trailing-stories` had [a cause that was mended since](bugs/sole-sale-proves-no-switch.md), and it now has a test of its own.

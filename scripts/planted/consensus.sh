@@ -10,11 +10,11 @@ plant floor-never-lowered RestartGuardTest replica/RestartGuard 'start.floor().i
 plant vote-not-spent close-calls:2 raft/LogAdapter '.setVotedFor(self)' ''
 
 # Quorum marks, a rule at a time.
-plant out-without-leaving absences:2 replica/QuorumKeeper 'QuorumMark.Stage.LEAVING' 'QuorumMark.Stage.OUT'
+plant out-without-leaving absences:3 replica/QuorumKeeper 'QuorumMark.Stage.LEAVING' 'QuorumMark.Stage.OUT'
 plant leaving-excuses RestartRuleTest store/QuorumMark ' && absence.stage == Stage.OUT' ''
 plant out-acks-count absences:15 raft/Replication 'if (!member.counts(from)) {' 'if (false) {' '!member.counts(to)' false
-plant out-vote-counts absences raft/Voting ' && owner.counts(voter)' ''
-plant out-stands absences raft/Voting 'owner.counts(member.replicaId()) && ' ''
+plant out-vote-counts absences:7 raft/Voting ' && owner.counts(voter)' ''
+plant out-stands absences:7 raft/Voting 'owner.counts(member.replicaId()) && ' ''
 plant own-disk-excuses absences:11 replica/RestartRule 'return isOut(peer) &&' 'return own.mark().saysOut(peer) || isOut(peer) &&' \
   'report.mark().saysOut(peer)' '(report.mark().saysOut(peer) || own.mark().saysOut(peer))' '(isOut(replicaId) && furthestMark().saysOut(replicaId))' 'isOut(replicaId)'
 plant in-without-returning RestartRuleTest store/QuorumMark 'with(absence.at(Stage.RETURNING))' 'without(absence.replicaId)'

@@ -23,4 +23,4 @@ plant shared-trouble-impairs node-health:6 health/OutlierDetector 'nowMs - agree
 plant directory-not-sought new-addresses:1 directory/DirectoryLocator 'found.isEmpty()' true
 
 # An answer that comes when the history is closed or damaged.
-plant late-look-unguarded late-look gateway/WaitingShoppers 'dispatcher.leader().ifLeading(() -> then.accept(dispatcher.mayCall() ? answer : null))' 'then.accept(answer)'
+plant late-look-unguarded late-look:7 gateway/WaitingShoppers 'dispatcher.leader().ifLeading(() -> then.accept(dispatcher.mayCall() ? answer : null))' 'then.accept(answer)'
