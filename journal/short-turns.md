@@ -87,4 +87,4 @@ With it, slow nodes collapsed under carts of 50 legs at 900 and then 2,250 a sec
 - **The slowest node.** Every checkout passes through its ledger shard, and only that node sheds load for it. The others would have to go by the ledger's delay or its turns. Unlike their own turns, those can be long for reasons that no refusal cures, so that needs a bound on what it may cost.
 - **Refusals.** At twice the capacity, with one retry, a node refuses about three requests for each that it takes, and at five times about ten. In the model that alone leaves 82%.
 - **The first seconds.** A step is carried like a stall, so its orders wait as before.
-- The gateway's limiter wasn't replaced, and no simpler one was tried.
+- The gateway's limiter wasn't replaced. [A simpler one](simpler-limiter.md) lost.

@@ -9,11 +9,13 @@ They completed 277, 167 and 68 a second, and 9,986 payments weren't final within
 
 **Fix.** That least pace and room are now a *credit* (`SpareTime`). While saves are slow or refused, the node times its loops' turns. Turns of over 100 ms wear the credit down to the pace that the node has kept up for half a minute, and shorter ones bring it back. A slow disk or a distant replica leaves the turns short, and so costs no credit.
 
+With it, the same workload completed 281, 323 and 291 a second, and passed its audit, with every payment final within 15 s. That run was on another machine of the same kind.
+
 ## The options
 
 Each row is one run of such nodes at 350, 700 and 1,750 a second, for 25 s each. *Withheld* is the share of the CPUs' time that the host took, so compare the open checkouts more than the rates.
 
-| Design | Withheld | Finished a second | Most open at the end | Last of 300 final, s after the load |
+| Design | Withheld | Finished a second | Most open at the last rate | Last of 300 final, s after the load |
 | --- | --- | --- | --- | --- |
 | As it was | 2% | 304; 328; 238 | 14,515 | **16 never, in 70** |
 | The same again | 11% | 290; 294; 228 | 16,449 | 43 |
