@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A checkout's whole wait on nodes that are short of CPU, in the virtual time of a {@link LoopModel}. */
 class FullLoopTest {
@@ -22,6 +23,15 @@ class FullLoopTest {
 
         node.offer(0.8, 8000);
         assertThat(node.offer(0.8, 10_000).refusedShare()).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(value = "deep-overload-costs-a-fifth", withExceptions = AssertionError.class)
+    void fiveTimesTheCapacityCostsOnlyTheExcess() {
+        LoopModel node = selling(0.7);
+        node.offer(5, 10_000);
+
+        assertThat(node.offer(5, 20_000).finishedPerS()).isGreaterThan(0.9 * node.capacityPerS());
     }
 
     /** Such a node finishes 110 orders a second, and could save many times as many. */
