@@ -18,7 +18,7 @@ code of its day. [The manual](../docs/README.md) describes the present, and [Arc
 | --- | --- |
 | Replication | [The library](consensus.md), [fencing](fencing.md), [the restart rule](restart-rule.md), [a dead peer](quorum-marks.md), [five replicas](five-replicas.md), [election timeouts](election-timeouts.md), [overlapped rounds](overlapped-rounds.md), [early elections](early-elections.md), [copied folders](copied-folders.md), [the fault model](fault-model.md), [the time of a restart](restart-time.md) |
 | Placement | [Planning](placement.md), [moves](moves.md), [splits](splits.md), [gossip](gossip.md), [busy hand-overs](busy-handover.md), [rolling restarts](rolling-restart.md), [reshaping](reshaping.md), [the loss of a region](regions.md) |
-| Health and overload | [Unfit nodes](node-health.md), [slow nodes](slow-nodes.md), [starved machines](starved-machines.md), [the time of day](cluster-clock.md), [admission](admission.md), [retries](retries.md), [a bound for everything](bounds.md), [cheap refusals](cheap-refusals.md), [the budget for reads](read-budget.md), [addresses that change](addresses.md), [a node that is cut off](cut-off.md), [work in slices](slices.md), [memory in bytes](memory-in-bytes.md), [memory for each gateway](memory-for-each-gateway.md) |
+| Health and overload | [Unfit nodes](node-health.md), [slow nodes](slow-nodes.md), [starved machines](starved-machines.md), [the time of day](cluster-clock.md), [admission](admission.md), [retries](retries.md), [a bound for everything](bounds.md), [cheap refusals](cheap-refusals.md), [the budget for reads](read-budget.md), [addresses that change](addresses.md), [a node that is cut off](cut-off.md), [work in slices](slices.md), [memory in bytes](memory-in-bytes.md), [memory for each gateway](memory-for-each-gateway.md), [a simpler limit for a gateway](simpler-limiter.md) |
 | Stored data | [Repair](repair.md), [a cluster's own copy](lineage.md), [backup](backup.md), [recovery](recovery.md), [reserves after it](recovered-reserves.md), [upgrades](feature-levels.md), [the oldest peer](upgrade-floor.md), [a shard's parts](shard-parts.md), [the archive's gate](archive-gate.md), [restoring from it](restoring-the-archive.md), [a trailing archive](trailing-archive.md), [evicting old history](tiering.md), [sealed segments](segments.md), [the disk as their cache](segments-as-a-cache.md), [what commands read](what-commands-read.md), [stamped outlines](stamped-outlines.md), [replicas that differ](replicas-that-differ.md), [a restored cluster's history](ancestry.md) |
 | Size | [What broke at each size](cluster-sizes.md), [costs that grow](growth.md), [packets](packets.md), [sending to the owner](owner-routing.md), [1,000 machines](thousand-machines.md), [many machines and few ledger leaders](fan-in.md) |
 | Access | [Keys and TLS](keys-and-tls.md), [the lease on keys](settings-lease.md), [client and commands](integration.md), [the console](console.md), [its history](overview-history.md), [its numbers with gaps](console-numbers-with-gaps.md), [approvals](approvals.md), [their permits](approval-permits.md) |
