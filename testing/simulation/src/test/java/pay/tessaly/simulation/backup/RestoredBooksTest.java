@@ -72,15 +72,7 @@ class RestoredBooksTest {
 
     @Test
     void soIsOneWhoseLostRefundOnlyTheProvidersListNames() {
-        setReserve(1000);
-        shop.backUp();
-        shop.sell("one", "a");
-        loseAPendingRefund();
-        shop.sell("two", "a");
-
-        shop.restoreAndPromote();
-        shop.order("one", "", "a");
-        shop.order("two", "", "a");
+        restoreTheSalesAroundAPendingRefund();
         shop.steps.resumeSales("{}");
         shop.sell("new", "a");
         assertThat(holds()).isEmpty();
@@ -92,15 +84,7 @@ class RestoredBooksTest {
 
     @Test
     void onceThePayoutsAreOpenOnlyALostRefundHoldsItsSeller() {
-        setReserve(1000);
-        shop.backUp();
-        shop.sell("one", "a");
-        loseAPendingRefund();
-        shop.sell("two", "a");
-
-        shop.restoreAndPromote();
-        shop.order("one", "", "a");
-        shop.order("two", "", "a");
+        restoreTheSalesAroundAPendingRefund();
         resume();
         assertThat(shop.refund("two", "a", 10).text("status")).isEqualTo("succeeded");
         assertThat(holds()).isEmpty();
@@ -356,6 +340,18 @@ class RestoredBooksTest {
     private static String adjustment(String id, String debit, String credit) {
         return "PUT /v1/sellers/a/adjustments/%s {'currency':'USD','amount':1000,'debit':'%s','credit':'%s','reason':'r'}"
                 .formatted(id, debit, credit);
+    }
+
+    private void restoreTheSalesAroundAPendingRefund() {
+        setReserve(1000);
+        shop.backUp();
+        shop.sell("one", "a");
+        loseAPendingRefund();
+        shop.sell("two", "a");
+
+        shop.restoreAndPromote();
+        shop.order("one", "", "a");
+        shop.order("two", "", "a");
     }
 
     private void loseAPendingRefund() {
