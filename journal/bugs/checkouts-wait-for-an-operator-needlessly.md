@@ -6,10 +6,10 @@ closes no keys, these kept their checkout open without end.
 | Call | Why a second key is harmless |
 | --- | --- |
 | An authorization that stored an error, or was rejected after a lost answer, at a gateway without bounds | A second hold moves no money, and is watched for and voided as at any gateway |
-| A partial reversal that stored an error, at any gateway | The gateway declines a second one if the two exceed the capture |
+| A partial reversal that stored an error, at a gateway [with bounds](won-dispute-strands-a-reversal.md) | The gateway declines a second one if the two exceed the capture |
 | An order's capture that Stripe found malformed | It had no effect. The connector called it a stored error, only to get it listed |
 
-**Cause.** The rule went by the kind of call. What matters is whether its parent has room for both keys, which `Checkout.fitsTwice` now says.
+**Cause.** The rule went by the kind of call. What matters is whether its parent has room for both keys, which `Checkout.fitsTwoReversals` now says.
 A late fact changes a reversal's next amount, so that is asked again before each step. A won dispute then frees a reversal that was waiting.
 
 The connector now reports a malformed capture as rejected. A shipped leg's is repeated and listed, and any other order is undone.

@@ -201,7 +201,8 @@ public final class CallDispatcher {
     /** Whether it could pay twice, and its key is too old to be sent again. */
     public boolean hasLapsedKey(GatewayCall call) {
         GatewayScheduler gateway = gateways.of(call);
-        return gateway.gateway().profile().canPayTwice(call.ref().kind(), longProofs.fitsTwice(call.ref()))
+        GatewayProfile profile = gateway.gateway().profile();
+        return profile.canPayTwice(call.ref().kind(), longProofs.fitsTwice(call.ref(), profile))
                 && gateway.mayForgetKeyOf(call.sinceMs());
     }
 

@@ -62,7 +62,9 @@ final class CallInDoubt {
         this.dispatcher = dispatcher;
         this.use = use;
         scheduler = call.scheduler;
-        boolean fitsTwice = dispatcher.longProofs().fitsTwice(call.ref());
+        boolean fitsTwice = dispatcher
+                .longProofs()
+                .fitsTwice(call.ref(), scheduler.gateway().profile());
         safety = new CallSafety(scheduler.gateway().profile(), call.kind, fitsTwice, use, scheduler.safeWindowMs());
     }
 
@@ -107,7 +109,9 @@ final class CallInDoubt {
     private CallSafety inForce() {
         safety.goBy(scheduler.gateway().profile(), scheduler.safeWindowMs());
         if (call.kind == OperationRef.Kind.REVERSAL) {
-            safety.weigh(dispatcher.longProofs().fitsTwice(call.ref()));
+            safety.weigh(dispatcher
+                    .longProofs()
+                    .fitsTwice(call.ref(), scheduler.gateway().profile()));
         }
         // Where nothing was ever sold, only a payout could move money twice.
         if (call.kind == OperationRef.Kind.PAYOUT

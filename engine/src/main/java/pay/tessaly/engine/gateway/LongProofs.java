@@ -47,12 +47,18 @@ record LongProofs(
         return ref.kind() == OperationRef.Kind.PAYOUT ? sagas.apply(Saga.key(ref.owner(), ref.part())) : null;
     }
 
-    /** Whether it gives money, and the gateway would do so for both this key and the next. */
-    boolean fitsTwice(OperationRef ref) {
+    /**
+     * Whether it gives money, and the gateway would do so for both this key and the next.
+     * Without bounds any partial reversal counts: its key may be completed after a win, and would leave no room for the larger ones.
+     */
+    boolean fitsTwice(OperationRef ref, GatewayProfile profile) {
         return switch (ref.kind()) {
             case AUTHORIZATION, VOID, CAPTURE -> false;
             case REVERSAL ->
-                !(sagas.apply(ref.owner()) instanceof Checkout checkout) || checkout.fitsTwoReversals(ref.part());
+                !(sagas.apply(ref.owner()) instanceof Checkout checkout)
+                        || (profile.promisesBounds()
+                                ? checkout.fitsTwoReversals(ref.part())
+                                : !checkout.reversesWhole(ref.part()));
             case REFUND, PAYOUT -> true;
         };
     }

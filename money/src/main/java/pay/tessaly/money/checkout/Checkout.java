@@ -289,6 +289,10 @@ public final class Checkout implements Saga {
         return Math.max(1, steps.soldCard(charge) - reversal.withheldNext()) <= reversal.withheld();
     }
 
+    public boolean reversesWhole(String part) {
+        return steps.reversal(steps.chargeOf(part)).withheld() == 0;
+    }
+
     public boolean hidesUndoing() {
         return mayLookWanted && phase == Phase.UNDOING;
     }

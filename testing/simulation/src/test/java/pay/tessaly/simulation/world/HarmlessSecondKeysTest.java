@@ -15,6 +15,7 @@ import tools.jackson.databind.JsonNode;
 
 /** At a gateway that closes no keys, a checkout waits for an operator only if its call could pay twice. */
 class HarmlessSecondKeysTest extends DoubtWorld {
+    private GatewayProfile profile = GatewayProfile.STANDARD.with(Set.of());
     private JsonNode reversal = Json.MAPPER.missingNode();
 
     @Test
@@ -65,9 +66,21 @@ class HarmlessSecondKeysTest extends DoubtWorld {
         assertThat(made(OperationType.REFUND)).map(OperationRecord::amount).containsExactly(1000L);
     }
 
+    /** Its key may be completed after a win, and every larger one would then be declined for good. */
+    @Test
+    void butNoPartialReversalDoesWithoutBounds() {
+        profile = NO_BOUNDS;
+        storeErrorForTheRestOf(100);
+        tell("chargeback_reversal", 100);
+        time.passMs(20_000);
+        assertThat(made(OperationType.REFUND)).isEmpty();
+        assertThat(world.client().get("/v1/stuck-checkouts").findValuesAsString("cause"))
+                .containsExactly("needs_operator");
+    }
+
     /** A chargeback comes while the whole reversal is throttled, and the first key for the rest stores an error. */
     private void storeErrorForTheRestOf(long chargeback) {
-        declare(GatewayProfile.STANDARD.with(Set.of()));
+        declare(profile);
         String[] spoiled = {""};
         world.gateway().intercept(request -> {
             if (!request.target().equals("/v1/refunds")) {
