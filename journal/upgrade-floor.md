@@ -96,3 +96,10 @@ Six earlier runs didn't reach their end:
 | 1 | The last node wasn't ready within two minutes. It was copying shards one by one, on threads at nice 15, which get almost nothing on such a machine. The later runs have fewer shards and wait longer |
 | 2 | `archive keep-local` ended with an unknown outcome, after each try had taken over 5 s. The drill now repeats it, as the command says, and after the sale |
 | 1 | The audit's `protocol` promise broke, because the workload sent 0.2.2 fields that it never had |
+
+# The floor in 0.8
+
+It stays at 0.6, so no further release is turned away. A review found some forty lines that serve only a simulated node of 0.4 or 0.5: the roll call by which such a node restarts beside a dead peer, in `ContinuityWatch.onRollCall`, `Admission.running` and `RollCall.callAll`.
+
+A trial deleted them. Twenty suites that begin below the floor passed, on 2 to 60 seeds each, and so did the tests of released folders and archives. `WaitingPeerTest.aNodeOfAnOldReleaseCanRestartJustAfterAPeersDeath` failed, and would go with them.
+The deletion was not kept, since the other tests that play old levels, and the three planted bugs that show only in `close-calls-0.4`, had not been run against it. It is still to do.
