@@ -119,7 +119,13 @@ and `ForgottenKeyTest` now waits for the leaders to settle. We took the form tha
 
 ## New seeds
 
-Three kinds of failure were the checks' own.
+6,337 seeds of 308 of the 310 suites ran, on four builds, from 80,000,001 to 85,000,001. Of those suites, 158 had 20 or more, 92 had 10 to 19, 55 had 3 to 9, and three had one. `packets-1000` wasn't run.
+`nodes-1000` had no new seed, but seed 1 passed with exact syncs. So did every new seed of the other suites that have them, which was over 280. Five seeds failed.
+
+**One still fails.** In seed 83000006 of `stripe-elections`, on 0777f362b, `UndoingLeavesASign` says that a reversal was repeated before its void. The leader had labelled the void, and died before it asked to cancel the captured intent.
+The connector's search shows that void, so a restore would find it, but the check reads the simulated Stripe's own record. We think that the check is wrong, and left it as it is.
+
+The other four were the checks' own.
 
 | Seed | What happened | The check now |
 | --- | --- | --- |
