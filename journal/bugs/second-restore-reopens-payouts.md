@@ -6,6 +6,6 @@
 
 **Cause.** Both successors counted their settings' versions from the same number, which came from the backup alone.
 
-**Fix.** A successor's random id picks one of 4,096 ranges of versions, and a version of any other range is late. Two restores of one backup thus share a range once in 4,096 times. Ranges by the time of day would never meet, but they would outgrow the whole numbers that JavaScript reads exactly.
+**Fix.** A successor's random id picks one of 4,096 ranges of versions, and to it a version of any other range is late. Two restores of one backup thus share a range once in 4,096 times. Ranges by the time of day would never meet, but they would outgrow the whole numbers that JavaScript reads exactly.
 
 **Test.** `VersionsAfterRestoreTest`.

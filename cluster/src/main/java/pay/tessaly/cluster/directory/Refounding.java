@@ -70,9 +70,10 @@ public final class Refounding {
                 .at(ClusterLevel.at(FeatureLevel.LATEST));
     }
 
-    /** Whether a caller got this version from another cluster than the present one. */
+    /** Whether a caller got this version from another cluster than the present one. One that was never restored follows no other. */
     public static boolean isOfAnotherCluster(long version, Placement present) {
-        return version / VERSIONS_OF_A_CLUSTER != present.version() / VERSIONS_OF_A_CLUSTER;
+        long range = present.version() / VERSIONS_OF_A_CLUSTER;
+        return range > 0 && version / VERSIONS_OF_A_CLUSTER != range;
     }
 
     /** As many as before, unless there are too few nodes for five. */
